@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

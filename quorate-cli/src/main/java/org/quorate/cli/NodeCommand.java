@@ -139,15 +139,16 @@ final class NodeCommand implements Callable<Integer> {
     checkArgument(
         nodeCount >= 1 && nodeCount <= SiblingSlot.MAX_NODE_COUNT,
         "--nodes must be from 1 to %s, got %s",
-        SiblingSlot.MAX_NODE_COUNT, nodeCount);
+        SiblingSlot.MAX_NODE_COUNT,
+        nodeCount);
     Path directory = nodeOptions.getDataDirectory();
     checkArgument(
-        !DataDirectory.isRetired(directory) || SiblingDirectories.findLastUnretired(directory) == null,
+        !DataDirectory.isRetired(directory)
+            || SiblingDirectories.findLastUnretired(directory) == null,
         "the node in %s is retired, but a sibling may still own shards; keep the directory, and run: quorate leave --data-directory %s",
         directory,
         directory);
-    for (Path surplus :
-        SiblingDirectories.listDirectories(directory, nodeCount)) {
+    for (Path surplus : SiblingDirectories.listDirectories(directory, nodeCount)) {
       checkArgument(
           DataDirectory.isRetired(surplus),
           "--nodes %s leaves out a node that may own shards; start with the previous --nodes and, while that process runs, run: quorate leave --data-directory %s",

@@ -57,7 +57,8 @@ final class NodeRetirement {
         throw new IllegalArgumentException(directory + " is not the data directory of a node");
       }
       try (QuorateNode startedNode = machineStays ? null : startIfStopped()) {
-        requestLeave(Invite.parse(inviteText), /* keepsRunning= */ startedNode == null, machineStays);
+        requestLeave(
+            Invite.parse(inviteText), /* keepsRunning= */ startedNode == null, machineStays);
       }
     }
   }
@@ -69,12 +70,16 @@ final class NodeRetirement {
    */
   boolean waitForFirstNode() throws IOException {
     String machineId = isRetired() ? null : DataDirectory.readText(directory, TextFile.MACHINE);
-    if (machineId == null) { return false; }
+    if (machineId == null) {
+      return false;
+    }
     Path firstDirectory = directory.toAbsolutePath().resolve("..").normalize();
     ControlFile control = ControlFile.readFile(firstDirectory);
     if (control == null
         || DataDirectory.isRetired(firstDirectory)
-        || !machineId.equals(Long.toString(control.getLocalPeer().computePosition()))) { return false; }
+        || !machineId.equals(Long.toString(control.getLocalPeer().computePosition()))) {
+      return false;
+    }
     Peer firstNode = control.getLocalPeer();
     String advice =
         "a sibling leaves alone only while the node of %s runs and is eligible; nothing was changed. Run that node with its previous --nodes, and repeat this command"
@@ -94,7 +99,9 @@ final class NodeRetirement {
         if (isRetired()
             || (first.getNode().getEligible()
                 && sibling != null
-                && hasSuccessor(sibling, firstNode))) { return true; }
+                && hasSuccessor(sibling, firstNode))) {
+          return true;
+        }
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       }
     }
@@ -128,7 +135,8 @@ final class NodeRetirement {
     }
   }
 
-  private void requestLeave(Invite invite, boolean keepsRunning, boolean machineStays) throws IOException {
+  private void requestLeave(Invite invite, boolean keepsRunning, boolean machineStays)
+      throws IOException {
     List<String> addresses = List.of(readControlFile().getLocalPeer().formatAddress());
     try (QuorateClient connected =
         QuorateClient.connect(invite.withBootstrapAddresses(addresses))) {
@@ -138,7 +146,9 @@ final class NodeRetirement {
       while (!isRetired()) {
         ControlFile control = readControlFile();
         StatusReply status =
-            client.getOperatorCalls().requestLeave(control.getLocalPeer(), control.leaveSecret(), machineStays);
+            client
+                .getOperatorCalls()
+                .requestLeave(control.getLocalPeer(), control.leaveSecret(), machineStays);
         if (status != null && status.getRolesCount() > 0 && !remaining.equals(listShards(status))) {
           remaining = listShards(status);
           errors.println("Shards to hand off: " + remaining);

@@ -1,10 +1,10 @@
 package org.quorate.cli;
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Lists;
 
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.node.SiblingSlot;
 import org.quorate.node.storage.DataDirectory;
 

@@ -136,7 +136,9 @@ class RecoveryCommandsTest {
               shortTimeoutClient
                   .getOperatorCalls()
                   .requestLeave(
-                      Peer.decode(nodes.get(0).getStatus().getNode().getPeer()), otherSecret, /* machineStays= */ false))
+                      Peer.decode(nodes.get(0).getStatus().getNode().getPeer()),
+                      otherSecret,
+                      /* machineStays= */ false))
           .isNull();
     }
 

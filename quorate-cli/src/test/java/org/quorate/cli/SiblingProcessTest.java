@@ -1,14 +1,14 @@
 package org.quorate.cli;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.io.Writer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.quorate.cli.CommandResult.runCommand;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -65,7 +65,9 @@ public final class OperatorCalls {
    */
   public @Nullable StatusReply requestLeave(Peer node, String secret, boolean machineStays) {
     Message.Builder request =
-        Message.newBuilder().setLeaveRequest(LeaveRequest.newBuilder().setSecret(secret).setMachineStays(machineStays));
+        Message.newBuilder()
+            .setLeaveRequest(
+                LeaveRequest.newBuilder().setSecret(secret).setMachineStays(machineStays));
     Message reply = callNode(node, request);
     return reply == null ? null : reply.getStatusReply();
   }

@@ -3,7 +3,6 @@ package org.quorate.client;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,14 +24,14 @@ import org.quorate.protocol.wire.RevocationNotice;
 import org.quorate.protocol.wire.RevocationReply;
 
 /**
- * Sends signed revocations, and waits until as many nodes have stored them as a shard's quorum has.
- * They go to the owners of one shard and to the nodes of the invite, so no single outage blocks
- * them.
+ * Sends signed revocations, and waits until as many machines have stored them as a shard's quorum
+ * has. They go to the owners of one shard and to the nodes of the invite, so no single outage
+ * blocks them.
  */
 final class RevocationDelivery {
   private final ClientConnection connection;
   private final long timeoutMillis;
-  private final Set<ByteString> storingKeys = ConcurrentHashMap.newKeySet();
+  private final Set<Long> storingMachineIds = ConcurrentHashMap.newKeySet();
   private volatile String problem = "";
   private final AtomicInteger newestSecretNumber = new AtomicInteger();
   private int pendingCount;
@@ -72,8 +71,8 @@ final class RevocationDelivery {
       throw new UnavailableException(
           connection.explainProblem(
               "only "
-                  + storingKeys.size()
-                  + " nodes have stored the revocation, so repeat it"
+                  + storingMachineIds.size()
+                  + " machines have stored the revocation, so repeat it"
                   + (problem.isEmpty()
                       ? "; the others did not answer within " + timeoutMillis + " ms"
                       : "; a node refused it: " + problem)));
@@ -112,7 +111,7 @@ final class RevocationDelivery {
                   if (reply != null && reply.hasRevocationReply()) {
                     recordReply(reply.getRevocationReply(), unstoredBatchCount);
                   }
-                  boolean isDurable = storingKeys.size() >= requiredCount;
+                  boolean isDurable = storingMachineIds.size() >= requiredCount;
                   if (--pendingCount == 0 || isDurable) {
                     callback.accept(isDurable);
                   }
@@ -126,7 +125,7 @@ final class RevocationDelivery {
     if (!reply.getProblem().isEmpty()) {
       problem = reply.getProblem();
     } else if (unstoredBatchCount.decrementAndGet() == 0) {
-      storingKeys.add(reply.getNodeKey());
+      storingMachineIds.add(reply.getMachineId());
     }
   }
 }

@@ -1,5 +1,4 @@
 package org.quorate.node;
-import org.quorate.protocol.wire.LeaveRequest;
 
 import com.google.common.collect.Comparators;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.CredentialRejection;
+import org.quorate.protocol.wire.LeaveRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.transport.Authority;
@@ -264,8 +264,7 @@ final class NodeIncarnation {
     if (!sender.principal().isMember()
         && message.getStatusRequest().getKnownRolesCount() == 0
         && (message.hasStatusRequest()
-            || (message.hasLeaveRequest()
-                && leaveHandler.test(message.getLeaveRequest())))) {
+            || (message.hasLeaveRequest() && leaveHandler.test(message.getLeaveRequest())))) {
       // The state machine's own answer would lack the warnings about the disk and about restarts.
       Message.Builder reply = Message.newBuilder().setRequestId(message.getRequestId());
       endpoint.send(sender, reply.setStatusReply(buildStatus()).build());

@@ -39,6 +39,7 @@ import org.quorate.node.state.StoreDamage;
 import org.quorate.node.sync.AdoptedRows;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.KeyLayout;
+import org.quorate.protocol.Machines;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Release;
@@ -187,7 +188,7 @@ public final class NodeStateMachine implements MessageHandler {
     revocationGossip =
         new RevocationGossip(
             peer,
-            settings.self().publicKey(),
+            Machines.getMachineId(dht.getSelf()),
             revocations,
             credentialGate::getNewestSecretNumber,
             dht::listPeersByDistance);

@@ -1,5 +1,4 @@
 package org.quorate.node;
-import org.quorate.protocol.wire.LeaveRequest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -34,6 +33,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Release;
 import org.quorate.protocol.files.DirectoryLock.LostLockException;
 import org.quorate.protocol.runtime.CorruptStoreException;
+import org.quorate.protocol.wire.LeaveRequest;
 import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.StatusReply;
 import org.slf4j.Logger;
@@ -66,7 +66,7 @@ final class NodeSupervisor {
   private volatile NodeIncarnation incarnation;
 
   private final String leaveSecret = UUID.randomUUID().toString();
-  
+
   private final CompletableFuture<Void> retirement = new CompletableFuture<>();
   private volatile boolean hasLeft;
 
@@ -138,8 +138,6 @@ final class NodeSupervisor {
         leaveSecret);
   }
 
-  
-
   /** Drains the current incarnation, and each later one. Ignores a repeat with the same mode. */
   synchronized void startDrain(DrainMode mode, Runnable onDrained) {
     if (drainModes.add(mode)) {
@@ -150,7 +148,9 @@ final class NodeSupervisor {
   }
 
   /** Hands off every shard, and then stops the node, deletes its records and marks it retired. */
-  void startLeaving(boolean machineStays) { startDrain( machineStays ? DrainMode.LEAVE_AS_SIBLING : DrainMode.LEAVE,
+  void startLeaving(boolean machineStays) {
+    startDrain(
+        machineStays ? DrainMode.LEAVE_AS_SIBLING : DrainMode.LEAVE,
         () -> {
           hasLeft = true;
           requestStop();

@@ -71,7 +71,7 @@ public final class QuorateNode implements AutoCloseable {
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
 
   private QuorateNode(NodeSupervisor supervisor, Invite invite, @Nullable QuorateNode firstNode) {
-this.firstNode = firstNode;
+    this.firstNode = firstNode;
 
     this.supervisor = supervisor;
     this.invite = invite;
@@ -197,7 +197,8 @@ this.firstNode = firstNode;
     return startNode(config, /* firstNode= */ null);
   }
 
-  private static QuorateNode startNode(NodeConfig config, @Nullable QuorateNode firstNode) throws IOException {
+  private static QuorateNode startNode(NodeConfig config, @Nullable QuorateNode firstNode)
+      throws IOException {
     DataDirectory directory =
         DataDirectory.lockDirectory(config.dataDirectory, config.storeOptions.engine());
     NodeSupervisor supervisor;
@@ -250,7 +251,8 @@ this.firstNode = firstNode;
         DataDirectory.lockDirectory(config.dataDirectory, config.storeOptions.engine())) {
       slot.prepareDirectory(directory);
     }
-    return startNode(config, this); }
+    return startNode(config, this);
+  }
 
   /** Like {@link #adopt(Path, SqliteEngine)}, with the default storage engine. */
   public static void adopt(Path dataDirectory) throws IOException {
@@ -378,13 +380,15 @@ this.firstNode = firstNode;
 
   /**
    * Retires this node for good. Like {@link #drain}, but a configuration in which no other node can
-   * replace this one shrinks, from 7 owners to 5, 3 and 1. The last node of a network cannot leave. A sibling shrinks no configuration until the first node of its machine was asked to leave too.
+   * replace this one shrinks, from 7 owners to 5, 3 and 1. The last node of a network cannot leave.
+   * A sibling shrinks no configuration until the first node of its machine was asked to leave too.
    * After a result of true the node has stopped and its records are deleted; its data directory is
    * marked as retired and may be deleted too, unless it has a directory {@code set-aside}.
    */
   public boolean leave(Duration timeout) throws InterruptedException {
     checkTimeout(timeout);
-    supervisor.startLeaving(/* machineStays= */ firstNode != null && !firstNode.supervisor.isMachineLeaving());
+    supervisor.startLeaving(
+        /* machineStays= */ firstNode != null && !firstNode.supervisor.isMachineLeaving());
     return awaitCompletion(supervisor.getRetirement(), timeout);
   }
 

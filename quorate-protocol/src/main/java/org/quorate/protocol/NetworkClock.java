@@ -4,15 +4,14 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.quorate.protocol.runtime.Scheduler;
 
 /**
- * Network time: the median of the clocks of recently heard peers, carried forward on the monotonic
- * clock so that a jump of the local wall clock changes nothing. It affects progress only.
+ * Network time: the median of the clocks of recently heard {@link Machines}, carried forward on the
+ * monotonic clock so that a jump of the local wall clock changes nothing. It affects progress only.
  *
  * <p>If most clocks were ahead and are corrected, network time falls below watermarks and
  * timestamps, which never do. Two bounds, which peers exchange, keep transactions going then: the
@@ -33,7 +32,7 @@ public final class NetworkClock {
   private record Sample(Peer peer, long offsetMillis) {}
 
   private final Scheduler scheduler;
-  private final Map<ByteString, Sample> samplesByKey = new BoundedMap<>(MAX_SAMPLE_COUNT);
+  private final Map<Long, Sample> samplesByMachine = new BoundedMap<>(MAX_SAMPLE_COUNT);
   private long medianOffsetMillis;
 
   /** The number of samples within {@link #MAX_DIVERGENCE_MILLIS} of the median. */
@@ -61,33 +60,43 @@ public final class NetworkClock {
     return roundTripMillis <= MAX_DIVERGENCE_MILLIS;
   }
 
-  /** Records that {@code peer}'s clock read {@code peerMillis} about half a round trip ago. */
+  /** Like the other overload, for the network time that a node tells a client. */
   public void addSample(Peer peer, long peerMillis, long roundTripMillis) {
+    addSample(peer.computePosition(), peer, peerMillis, roundTripMillis);
+  }
+
+  /**
+   * Records that {@code peer}'s clock read {@code peerMillis} about half a round trip ago. This
+   * replaces any other sample of {@code machineId}.
+   */
+  public void addSample(long machineId, Peer peer, long peerMillis, long roundTripMillis) {
     if (!isSynchronized()) {
-      samplesByKey.clear();
+      samplesByMachine.clear();
     }
     long offsetMillis = peerMillis + roundTripMillis / 2 - scheduler.getMonotonicMillis();
-    samplesByKey.put(peer.publicKey(), new Sample(peer, offsetMillis));
+    samplesByMachine.put(machineId, new Sample(peer, offsetMillis));
     updateMedian();
     wallOffsetMillis = computeWallOffsetMillis();
   }
 
   /** Discards the sample of {@code peer}, unless it is the only one. */
   public void removeSample(Peer peer) {
-    if (samplesByKey.size() > 1) {
-      samplesByKey.remove(peer.publicKey());
+    if (samplesByMachine.size() > 1) {
+      samplesByMachine
+          .values()
+          .removeIf(sample -> sample.peer().publicKey().equals(peer.publicKey()));
       updateMedian();
     }
   }
 
   /** Returns the peers whose samples count. */
   public List<Peer> getSampledPeers() {
-    return ImmutableList.copyOf(Iterables.transform(samplesByKey.values(), Sample::peer));
+    return ImmutableList.copyOf(Iterables.transform(samplesByMachine.values(), Sample::peer));
   }
 
   /** Discards every other sample, because the network time has changed since. */
   public void replaceSamples(Peer peer, long peerMillis, long roundTripMillis) {
-    samplesByKey.clear();
+    samplesByMachine.clear();
     addSample(peer, peerMillis, roundTripMillis);
   }
 
@@ -101,23 +110,24 @@ public final class NetworkClock {
    * since the last one, as they do when a device sleeps.
    */
   public boolean isSynchronized() {
-    return !samplesByKey.isEmpty()
+    return !samplesByMachine.isEmpty()
         && Math.abs(computeWallOffsetMillis() - wallOffsetMillis) < MAX_DIVERGENCE_MILLIS;
   }
 
   /**
-   * Returns whether no minority of {@code nodeCount} nodes can have set this clock: it has as many
-   * samples as there are nodes, or a majority of that number agrees with the median.
+   * Returns whether no minority of {@code machineCount} machines can have set this clock: it has as
+   * many samples as there are machines, or a majority of that number agrees with the median.
    */
-  public boolean hasAgreement(int nodeCount) {
+  public boolean hasAgreement(int machineCount) {
 
     return isSynchronized()
-        && (samplesByKey.size() >= nodeCount || agreeingCount >= Shards.getQuorumSize(nodeCount));
+        && (samplesByMachine.size() >= machineCount
+            || agreeingCount >= Shards.getQuorumSize(machineCount));
   }
 
   /** Returns the network time in milliseconds since 1970. */
   public long getMillis() {
-    return samplesByKey.isEmpty()
+    return samplesByMachine.isEmpty()
         ? scheduler.getWallClockMillis()
         : scheduler.getMonotonicMillis() + medianOffsetMillis;
   }
@@ -187,7 +197,7 @@ public final class NetworkClock {
 
   private void updateMedian() {
     long[] offsets =
-        Longs.toArray(Collections2.transform(samplesByKey.values(), Sample::offsetMillis));
+        Longs.toArray(Collections2.transform(samplesByMachine.values(), Sample::offsetMillis));
     Arrays.sort(offsets);
     medianOffsetMillis = offsets[(offsets.length - 1) / 2];
     agreeingCount = 0;

@@ -1,10 +1,13 @@
 package org.quorate.client.status;
 
+import static java.util.Objects.requireNonNull;
+
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 
@@ -29,7 +32,16 @@ public final class Readiness {
     if (!status.unroutedShards().isEmpty()) {
       return Optional.of(status.unroutedShards().size() + " shards have no known route");
     }
-    int ownerCount = Math.min(Shards.OWNER_COUNT, (eligibleAddresses.size() - 1) | 1);
+    long machineCount =
+        status.nodes().stream()
+            .filter(NodeStatus::isEligible)
+            .map(
+                node ->
+                    Machines.getMachineId(
+                        requireNonNull(node.reply()).getNode(), node.peer().computePosition()))
+            .distinct()
+            .count();
+    long ownerCount = Math.min(Shards.OWNER_COUNT, (machineCount - 1) | 1);
     long unsettledCount =
         status.shards().stream()
             .filter(shard -> !shard.isAtTarget() || shard.activeOwnerCount() < ownerCount)

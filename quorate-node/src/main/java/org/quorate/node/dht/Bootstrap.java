@@ -22,9 +22,9 @@ import org.quorate.protocol.wire.FindPeersRequest;
 
 /**
  * Connects this node to the network through bootstrap, remembered and failed peers. It retries with
- * backoff while the routing table is empty. Otherwise it tries one address that is missing from the
- * table at long intervals, which merges the halves of a healed partition. A node that knows too few
- * peers for a full configuration tries every missing address.
+ * backoff while the routing table has no other machine. Otherwise it tries one address that is
+ * missing from the table at long intervals, which merges the halves of a healed partition. A node
+ * that knows too few machines for a full configuration tries every missing address.
  */
 final class Bootstrap {
   private static final long MIN_RETRY_MILLIS = 500;
@@ -88,13 +88,13 @@ final class Bootstrap {
     contactPeers(this::contactAddress);
   }
 
-  /** Resumes the frequent retries if the routing table has become empty. */
+  /** Resumes the frequent retries if the routing table has lost its last other machine. */
   void checkConnection() {
-    if (connected && table.getEntries().isEmpty()) {
+    if (connected && !table.hasOtherMachine()) {
       answered = false;
       restart();
     }
-    connected = !table.getEntries().isEmpty();
+    connected = table.hasOtherMachine();
   }
 
   /**
@@ -109,7 +109,7 @@ final class Bootstrap {
 
   /** Returns a warning while this node waits for its first answer, or null. */
   @Nullable String getWarning() {
-    if (answered || describeOtherAddresses().isEmpty() || !table.getEntries().isEmpty()) {
+    if (answered || describeOtherAddresses().isEmpty() || table.hasOtherMachine()) {
       return null;
     }
     return "No bootstrap peer has answered at "
@@ -118,7 +118,7 @@ final class Bootstrap {
         + " wire format version and belongs to the network of this invite.";
   }
 
-  /** Returns the bootstrap addresses that are not known to be this node's own. */
+  /** Returns the bootstrap addresses that are neither this node's own nor in the table. */
   private List<String> describeOtherAddresses() {
     // A name that resolves between the two calls must appear in one of their results.
     List<String> addresses =
@@ -126,26 +126,26 @@ final class Bootstrap {
             Lists.transform(
                 bootstrapPeers.getUnresolvedAddresses(), name -> name + " (does not resolve)"));
     for (Peer peer : bootstrapPeers.getPeers()) {
-      if (!ownAddresses.contains(peer.address())) {
+      if (!ownAddresses.contains(peer.address()) && !table.containsAddress(peer.address())) {
         addresses.add(peer.formatAddress());
       }
     }
     return addresses;
   }
 
-  /** Unless the routing table is empty, {@code merger} gets the addresses to try. */
+  /** If the routing table has another machine, {@code merger} gets the addresses to try. */
   private void contactPeers(Consumer<InetSocketAddress> merger) {
     contactMillis = environment.getMonotonicMillis();
     Set<InetSocketAddress> addresses = new LinkedHashSet<>();
     // Until the first merge interval has passed, the table of a joining node is still filling.
-    boolean isTableSmall = mergeCount > 0 && table.getEntries().size() < Shards.OWNER_COUNT - 1;
-    if (table.getEntries().isEmpty() || ++mergeCount % MERGES_PER_FULL_CHECK == 0 || isTableSmall) {
+    boolean isTableSmall = mergeCount > 0 && table.countOtherMachines() < Shards.OWNER_COUNT - 1;
+    if (!table.hasOtherMachine() || ++mergeCount % MERGES_PER_FULL_CHECK == 0 || isTableSmall) {
       addresses.addAll(chooseAddresses(bootstrapPeers.getPeers()));
       addresses.addAll(chooseAddresses(rememberedPeers.getPeers()));
     }
     addresses.addAll(chooseAddresses(table.getFailedPeers()));
     long delayMillis = retryMillis;
-    if (table.getEntries().isEmpty()) {
+    if (!table.hasOtherMachine()) {
       addresses.forEach(this::contactAddress);
       retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
       checkAlone();

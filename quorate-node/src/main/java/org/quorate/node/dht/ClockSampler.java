@@ -30,15 +30,20 @@ final class ClockSampler {
   private final Peer self;
   private final NetworkClock clock;
   private final RouteCache routes;
+  private final RoutingTable table;
 
-  /** The offset of each of the first peers' clocks from the monotonic clock. */
-  private final Map<Peer, Long> firstOffsetsByPeer = new LinkedHashMap<>();
+  /** The offset of the clock of {@code peer} from the monotonic clock. */
+  private record HeldSample(Peer peer, long offsetMillis) {}
+
+  private final Map<Long, HeldSample> firstSamplesByMachine = new LinkedHashMap<>();
 
   private boolean holding;
   private long resampledMillis = Long.MIN_VALUE / 2;
   private Timer holdTimer = Timer.NONE;
 
-  ClockSampler(Scheduler scheduler, Peer self, NetworkClock clock, RouteCache routes) {
+  ClockSampler(
+      Scheduler scheduler, Peer self, NetworkClock clock, RouteCache routes, RoutingTable table) {
+    this.table = table;
     this.scheduler = scheduler;
     this.self = self;
     this.clock = clock;
@@ -47,7 +52,7 @@ final class ClockSampler {
 
   /**
    * Returns whether this node may tell clients the network time. The smallest known configuration
-   * says how many nodes there are, so a node that is cut off from them has no agreement.
+   * says how many machines there are, so a node that is cut off from them has no agreement.
    */
   boolean hasAgreement() {
     return clock.hasAgreement(Shards.OWNER_COUNT)
@@ -56,11 +61,11 @@ final class ClockSampler {
             route -> clock.hasAgreement(route.owners().size()) && showsNodeCount(route));
   }
 
-  /** The route of a shard that has split is stale, and another sole owner is a second node. */
+  /** The route of a shard that has split is stale, and a sole owner may be a second machine. */
   private boolean showsNodeCount(ShardRoute route) {
     return route.equals(routes.findRoute(Shards.getStart(route.getShard())))
         && route.equals(routes.findRoute(Shards.getEnd(route.getShard()) - 1))
-        && (clock.hasAgreement(2) || route.owners().get(0).publicKey().equals(self.publicKey()));
+        && (clock.hasAgreement(2) || table.isOnOwnMachine(route.owners().get(0)));
   }
 
   /**
@@ -73,26 +78,27 @@ final class ClockSampler {
       return false;
     }
     if (clock.isSynchronized()) {
-      clock.addSample(self, scheduler.getWallClockMillis(), 0);
+      addOwnSample();
       return false;
     }
-    firstOffsetsByPeer.clear();
+    firstSamplesByMachine.clear();
     holdSamples();
     return true;
   }
 
   /** Records a peer's clock. If unsynchronized, call {@link #sampleOwnClock} first. */
-  void addSample(Peer peer, long peerMillis, long roundTripMillis) {
-    if (!NetworkClock.isPrecise(roundTripMillis)) {
+  void addSample(long machineId, Peer peer, long peerMillis, long roundTripMillis) {
+    if (machineId == table.getOwnMachineId() || !NetworkClock.isPrecise(roundTripMillis)) {
       return;
     }
-    if (firstOffsetsByPeer.size() >= MIN_PEER_COUNT) {
-      clock.addSample(peer, peerMillis, roundTripMillis);
+    if (firstSamplesByMachine.size() >= MIN_PEER_COUNT) {
+      clock.addSample(machineId, peer, peerMillis, roundTripMillis);
       return;
     }
     long estimateMillis = peerMillis + roundTripMillis / 2;
-    firstOffsetsByPeer.put(peer, estimateMillis - scheduler.getMonotonicMillis());
-    if (firstOffsetsByPeer.size() >= MIN_PEER_COUNT
+    firstSamplesByMachine.put(
+        machineId, new HeldSample(peer, estimateMillis - scheduler.getMonotonicMillis()));
+    if (firstSamplesByMachine.size() >= MIN_PEER_COUNT
         || Math.abs(estimateMillis - scheduler.getWallClockMillis()) < AGREEMENT_MILLIS) {
       releaseSamples();
     } else if (!holding) {
@@ -119,9 +125,18 @@ final class ClockSampler {
   void releaseSamples() {
     holding = false;
     holdTimer.cancel();
-    clock.addSample(self, scheduler.getWallClockMillis(), 0);
-    firstOffsetsByPeer.forEach(
-        (peer, offset) -> clock.addSample(peer, scheduler.getMonotonicMillis() + offset, 0));
+    addOwnSample();
+    firstSamplesByMachine.forEach(
+        (machineId, sample) ->
+            clock.addSample(
+                machineId,
+                sample.peer(),
+                scheduler.getMonotonicMillis() + sample.offsetMillis(),
+                0));
+  }
+
+  private void addOwnSample() {
+    clock.addSample(table.getOwnMachineId(), self, scheduler.getWallClockMillis(), 0);
   }
 
   private void holdSamples() {

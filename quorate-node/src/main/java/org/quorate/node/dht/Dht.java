@@ -20,6 +20,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.quorate.node.dht.PeerQueries.Response;
 import org.quorate.node.dht.RoutingTable.Entry;
+import org.quorate.protocol.Machines;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -110,7 +111,7 @@ public final class Dht implements PeerDirectory {
     reachability =
         new Reachability(environment, self, table, probes, queries, this::handleReachabilityChange);
     eligibility = new Eligibility(reachability, incarnation, this::announceState);
-    clockSampler = new ClockSampler(environment.scheduler(), self, clock, routeCache);
+    clockSampler = new ClockSampler(environment.scheduler(), self, clock, routeCache, table);
     rememberedPeers = new RememberedPeers(storage, environment.random());
     maintenance =
         new TableMaintenance(environment, table, queries, this::createLookup, this::runChecks);
@@ -227,7 +228,7 @@ public final class Dht implements PeerDirectory {
     horizonRefresh.scheduleIf(true);
   }
 
-  /** Returns whether a majority of the nodes supports this node's network time. */
+  /** Returns whether a majority of the machines supports this node's network time. */
   public boolean hasTimeAgreement() {
     return clockSampler.hasAgreement();
   }
@@ -286,6 +287,12 @@ public final class Dht implements PeerDirectory {
   /** Sets {@link PeerInfo#getMachineId} of this node. Called before {@link #start}. */
   public void setMachineId(long firstNodePosition) {
     machineId = firstNodePosition;
+    table.setOwnMachineId(Machines.getMachineId(getSelf()));
+  }
+
+  @Override
+  public int countOtherMachines() {
+    return table.countOtherMachines();
   }
 
   @Override
@@ -433,7 +440,9 @@ public final class Dht implements PeerDirectory {
         contact.peer(),
         sender);
     if (contact.position() != self.position()) {
-      uptime.recordMessage();
+      if (Machines.getMachineId(state.getInfo(), contact.position()) != table.getOwnMachineId()) {
+        uptime.recordMessage();
+      }
       table.recordMessage(contact, state);
       probes.recordProblem(sender, state.getProblem());
       maintenance.checkNeighborChanges();
@@ -505,6 +514,8 @@ public final class Dht implements PeerDirectory {
     }
     Peer peer = response.contact().peer();
     FindPeersReply reply = response.reply();
+    long peerMachineId =
+        Machines.getMachineId(reply.getSender().getInfo(), response.contact().position());
     if (request.hasRouteTarget() && reply.hasRoute()) {
       routes.learnRoute(request.getRouteTarget().getPosition(), reply);
     }
@@ -512,7 +523,7 @@ public final class Dht implements PeerDirectory {
       sampleClock();
     }
     recentRoundTripMillis = (recentRoundTripMillis + roundTripMillis) / 2;
-    clockSampler.addSample(peer, reply.getWallClockMillis(), roundTripMillis);
+    clockSampler.addSample(peerMachineId, peer, reply.getWallClockMillis(), roundTripMillis);
     clockSampler
         .pollDoubtedPeers(peer, reply.getWallClockMillis(), roundTripMillis)
         .forEach(this::resampleClock);
@@ -522,7 +533,7 @@ public final class Dht implements PeerDirectory {
     if (reply.getSubtreeNodeCount() > 0 && reply.getSender().getInfo().getEligible()) {
       sizeEstimator.recordReport(response.contact(), reply.getSubtreeNodeCount());
     }
-    reachability.recordResponder(peer, reply.getObservedPeer());
+    reachability.recordResponder(peerMachineId, peer, reply.getObservedPeer());
     if (request.getSender().getVersion() != eligibility.getState().getVersion()) {
       // The state changed while the request was in flight, so the announcement may have missed it.
       queries.sendPing(peer);
@@ -536,7 +547,7 @@ public final class Dht implements PeerDirectory {
 
   private void announceState() {
     maintenance.announceState();
-    if (table.getEntries().isEmpty()) {
+    if (!table.hasOtherMachine()) {
       // Nodes that start together are all unreachable at first, so none has entered a table yet.
       bootstrap.restart();
     }
@@ -549,7 +560,7 @@ public final class Dht implements PeerDirectory {
 
   private void sampleClock() {
     if (clockSampler.sampleOwnClock()) {
-      for (Entry entry : Iterables.limit(table.getEntries(), CLOCK_PEER_COUNT)) {
+      for (Entry entry : Iterables.limit(table.listOtherMachines(any -> true), CLOCK_PEER_COUNT)) {
         queries.sendPing(entry.contact().peer());
       }
     }
@@ -586,8 +597,8 @@ public final class Dht implements PeerDirectory {
       return false;
     }
     int grownOwnerCount = route.owners().size() + 2;
-    return grownOwnerCount <= Math.min(Shards.OWNER_COUNT, countRoutingEntries() + 1)
-        && getNodeCount() < grownOwnerCount;
+    return grownOwnerCount <= Math.min(Shards.OWNER_COUNT, countOtherMachines() + 1)
+        && table.listOtherMachines(Entry::isEligible).size() < grownOwnerCount;
   }
 
   private void runChecks() {

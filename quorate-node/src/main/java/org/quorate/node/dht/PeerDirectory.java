@@ -20,6 +20,9 @@ public interface PeerDirectory extends RouteResolver {
   /** Returns the number of peers in the local table. */
   int countRoutingEntries();
 
+  /** Returns the number of machines in the routing table, without this node's own. */
+  int countOtherMachines();
+
   /**
    * Returns up to {@code maxCount} eligible peers from the local table, this node included if
    * eligible, closest to {@code position} first. They may have failed since they were last heard.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.Message;
@@ -63,7 +64,8 @@ final class ProbeService {
       if (!isSameHost(target, sender) && !isSameHost(target, self)) {
         return;
       }
-      Peer relay = choosePeer(target);
+      Peer relay =
+          choosePeer(Machines.getMachineId(request.getMachineId(), target.computePosition()));
       if (relay != null) {
         sendRequest(relay, request.toBuilder().setRelayed(true));
         return;
@@ -118,12 +120,13 @@ final class ProbeService {
     environment.network().send(peer, Message.newBuilder().setReachabilityRequest(request).build());
   }
 
-  /** Returns a random peer of the table other than {@code excluded}, or null. */
-  @Nullable Peer choosePeer(Peer excluded) {
-    List<Peer> peers = new ArrayList<>();
-    table.getEntries().forEach(entry -> peers.add(entry.contact().peer()));
-    peers.removeIf(peer -> peer.publicKey().equals(excluded.publicKey()));
-    return peers.isEmpty() ? null : peers.get(environment.random().nextInt(peers.size()));
+  /** Returns a random peer of the table that is not on {@code excludedMachineId}, or null. */
+  @Nullable Peer choosePeer(long excludedMachineId) {
+    List<RoutingTable.Entry> entries = new ArrayList<>(table.getEntries());
+    entries.removeIf(entry -> entry.getMachineId() == excludedMachineId);
+    return entries.isEmpty()
+        ? null
+        : entries.get(environment.random().nextInt(entries.size())).contact().peer();
   }
 
   private boolean acquireProbePermit() {

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * Finds the address at which peers reach this node, and checks it again from time to time.
  *
  * <p>A check asks a peer to have a third one probe each candidate address from a port that this
- * node has never contacted. It repeats, with backoff, until a probe arrives.
+ * node has never contacted. It repeats, with backoff, until a probe arrives. A probe from this
+ * node's own machine passes no firewall, so it counts only until another machine has answered.
  */
 final class Reachability {
   private static final Logger LOGGER = LoggerFactory.getLogger(Reachability.class);
@@ -56,6 +57,7 @@ final class Reachability {
   private AddressPolicy policy;
   private @Nullable InetSocketAddress observedAddress;
   private @Nullable Peer latestResponder;
+  private boolean hasOtherMachineAnswered;
   private boolean wasReached;
   private long token;
 
@@ -115,15 +117,26 @@ final class Reachability {
     startCheck();
   }
 
-  /** Records that a peer answered. The first one starts the first check. */
-  void recordResponder(Peer responder, ByteString observedPeer) {
-    boolean isFirst = latestResponder == null;
+  /**
+   * Records that a peer answered. The first one, and the first of another machine, start a check.
+   */
+  void recordResponder(long machineId, Peer responder, ByteString observedPeer) {
+    boolean isOtherMachine = machineId != table.getOwnMachineId();
+    if (hasOtherMachineAnswered && !isOtherMachine) {
+      return;
+    }
+    boolean isFirst = latestResponder == null || (isOtherMachine && !hasOtherMachineAnswered);
     if (!observedPeer.isEmpty()) {
       recordObservation(Peer.decode(observedPeer).address());
     }
     latestResponder = responder;
+    hasOtherMachineAnswered = isOtherMachine;
     if (isFirst) {
       startCheck();
+      if (wasReached) {
+        wasReached = false;
+        changeListener.run();
+      }
     }
   }
 
@@ -200,11 +213,18 @@ final class Reachability {
     @Override
     protected void sendRequests() {
       int sendCount = getSendCount();
-      Peer chosen = probes.choosePeer(self);
+      Peer chosen = probes.choosePeer(table.getOwnMachineId());
       Peer helper = chosen != null ? chosen : requireNonNull(latestResponder);
       for (Peer candidate : listCandidates(helper, sendCount - 1)) {
         probes.sendRequest(
-            helper, ReachabilityRequest.newBuilder().setTarget(candidate.encode()).setToken(token));
+            helper,
+            ReachabilityRequest.newBuilder()
+                .setTarget(candidate.encode())
+                .setToken(token)
+                .setMachineId(
+                    table.getOwnMachineId() == table.getOwnPosition()
+                        ? 0
+                        : table.getOwnMachineId()));
       }
       if (sendCount > FIRST_ROUND_COUNT) {
         queries.sendQuery(

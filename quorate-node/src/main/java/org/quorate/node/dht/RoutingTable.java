@@ -1,6 +1,7 @@
 package org.quorate.node.dht;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -8,9 +9,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Environment;
@@ -30,6 +33,10 @@ final class RoutingTable {
 
   /** A peer, its latest state and the monotonic time of its latest message. */
   record Entry(Contact contact, NodeState state, long heardAtMillis) {
+    long getMachineId() {
+      return Machines.getMachineId(state.getInfo(), contact.position());
+    }
+
     boolean isEligible() {
       return state.getInfo().getEligible();
     }
@@ -52,6 +59,7 @@ final class RoutingTable {
   private long[] distances = new long[NEIGHBOR_COUNT];
 
   private final Map<Peer, Long> failureTimesByPeer = new BoundedMap<>(MAX_FAILED_COUNT);
+  private long ownMachineId;
   private long changeCount;
   private long neighborChangeCount;
   private long stateChangeCount;
@@ -59,10 +67,49 @@ final class RoutingTable {
   RoutingTable(Environment environment, long ownPosition) {
     this.environment = environment;
     this.ownPosition = ownPosition;
+    ownMachineId = ownPosition;
   }
 
   long getOwnPosition() {
     return ownPosition;
+  }
+
+  long getOwnMachineId() {
+    return ownMachineId;
+  }
+
+  void setOwnMachineId(long machineId) {
+    ownMachineId = machineId;
+  }
+
+  /** Returns whether {@code peer} is this node, or a node of its machine that is in the table. */
+  boolean isOnOwnMachine(Peer peer) {
+    long position = peer.computePosition();
+    return position == ownPosition
+        || Iterables.any(
+            entries,
+            entry ->
+                entry.contact().position() == position && entry.getMachineId() == ownMachineId);
+  }
+
+  /** Returns the nearest entry of each other machine among those that match {@code filter}. */
+  List<Entry> listOtherMachines(Predicate<Entry> filter) {
+    Set<Long> machineIds = Sets.newHashSet(ownMachineId);
+    List<Entry> nearest = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (filter.test(entry) && machineIds.add(entry.getMachineId())) {
+        nearest.add(entry);
+      }
+    }
+    return nearest;
+  }
+
+  int countOtherMachines() {
+    return listOtherMachines(entry -> true).size();
+  }
+
+  boolean hasOtherMachine() {
+    return Iterables.any(entries, entry -> entry.getMachineId() != ownMachineId);
   }
 
   /** Returns all entries, nearest first, as a view. */

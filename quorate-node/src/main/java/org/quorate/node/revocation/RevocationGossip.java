@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -50,7 +49,7 @@ public final class RevocationGossip {
   private static final int SIGNATURE_CHECKS_PER_TASK = 32;
 
   private final PeerContext context;
-  private final ByteString ownKey;
+  private final long machineId;
   private final RevocationTable table;
   private final IntSupplier newestSecretNumber;
   private final Supplier<List<Peer>> peersByDistance;
@@ -61,12 +60,12 @@ public final class RevocationGossip {
   /** Creates the gossip among {@code peersByDistance}, the known nodes with the closest first. */
   public RevocationGossip(
       PeerContext context,
-      ByteString ownKey,
+      long machineId,
       RevocationTable table,
       IntSupplier newestSecretNumber,
       Supplier<List<Peer>> peersByDistance) {
     this.context = context;
-    this.ownKey = ownKey;
+    this.machineId = machineId;
     this.table = table;
     this.newestSecretNumber = newestSecretNumber;
     this.peersByDistance = peersByDistance;
@@ -129,7 +128,7 @@ public final class RevocationGossip {
                   Message.newBuilder()
                       .setRevocationReply(
                           RevocationReply.newBuilder()
-                              .setNodeKey(ownKey)
+                              .setMachineId(machineId)
                               .setNewestSecretNumber(newestSecretNumber.getAsInt())
                               .setProblem(problem))));
     }

@@ -3,12 +3,12 @@ package org.quorate.node.shard;
 import com.google.common.collect.Iterables;
 import java.util.Map;
 import org.quorate.node.dht.PeerDirectory;
-import org.quorate.node.replica.Machines;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.replica.handoff.HandoffDriver;
 import org.quorate.node.replica.handoff.SplitRule;
 import org.quorate.node.replica.restart.ReplicaResumer;
+import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
@@ -152,7 +152,7 @@ record ReplicaStatus(
   }
 
   private String describeMissingOwners() {
-    int peerCount = context.directory().countRoutingEntries();
+    int peerCount = context.directory().countOtherMachines();
     if (peerCount >= 2) {
       return "Enough nodes are running, and each may become an owner once it has been reachable for "
           + context.genesis().getEligibilityMillis() / 1_000

@@ -15,13 +15,6 @@ import org.quorate.testkit.simulation.SimulatedNode;
 
 /** The steps of scenarios in which two chains of one shard meet (R7). */
 abstract class ConflictScenario extends Scenario {
-  /** Returns a client that knows only {@code node}. */
-  final SimulatedClient addClientOf(SimulatedNode node) {
-    cluster.setBootstrapNodes(List.of(node));
-    SimulatedClient client = cluster.addClient();
-    cluster.setBootstrapNodes(cluster.getNodes());
-    return client;
-  }
 
   static void sendMessage(
       SimulatedClient sender, List<SimulatedNode> recipients, Message.Builder message) {

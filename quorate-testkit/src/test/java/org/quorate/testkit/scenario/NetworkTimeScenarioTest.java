@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -118,16 +117,5 @@ class NetworkTimeScenarioTest extends Scenario {
     runSeconds(3);
 
     assertThat(readTimeError(client).orElseThrow()).isLessThan(MAX_ERROR_MILLIS);
-  }
-
-  /** Returns the distance of the client's network time from the true time, if it has one. */
-  private Optional<Long> readTimeError(SimulatedClient client) {
-    List<Boolean> results = new ArrayList<>();
-    client.execute(() -> client.getSession().synchronizeClock(8_000, results::add));
-    waitUntil(() -> !results.isEmpty());
-    long networkMillis = client.getSession().getContext().clock().getMillis();
-    return results.get(0)
-        ? Optional.of(Math.abs(networkMillis - client.getHost().getWallClockMillis()))
-        : Optional.empty();
   }
 }

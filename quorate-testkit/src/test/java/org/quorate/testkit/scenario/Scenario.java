@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -199,6 +200,25 @@ abstract class Scenario {
         () -> client.getSession().fetchAllRoutes(20_000, fetched -> hasRoutes[0] = fetched));
     cluster.waitUntil(() -> hasRoutes[0], SETTLE_BOUND);
     return client;
+  }
+
+  /** Returns a client that knows only {@code node}. */
+  final SimulatedClient addClientOf(SimulatedNode node) {
+    cluster.setBootstrapNodes(List.of(node));
+    SimulatedClient client = cluster.addClient();
+    cluster.setBootstrapNodes(cluster.getNodes());
+    return client;
+  }
+
+  /** Returns the distance of the client's network time from the true time, if it has one. */
+  final Optional<Long> readTimeError(SimulatedClient client) {
+    List<Boolean> results = new ArrayList<>();
+    client.execute(() -> client.getSession().synchronizeClock(8_000, results::add));
+    waitUntil(() -> !results.isEmpty());
+    long networkMillis = client.getSession().getContext().clock().getMillis();
+    return results.get(0)
+        ? Optional.of(Math.abs(networkMillis - client.getHost().getWallClockMillis()))
+        : Optional.empty();
   }
 
   final List<SimulatedClient> addClients(int clientCount) {

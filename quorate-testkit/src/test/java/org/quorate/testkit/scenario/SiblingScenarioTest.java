@@ -1,5 +1,4 @@
 package org.quorate.testkit.scenario;
-import org.quorate.node.replica.DrainMode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.node.replica.DrainMode;
 import org.quorate.protocol.Shards;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.ShardMap;

@@ -11,7 +11,9 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.quorate.node.replica.health.FailureDetector;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -33,7 +35,7 @@ final class OwnerSelection {
   /**
    * A current owner, or an eligible peer.
    *
-   * @param machineId see {@link org.quorate.node.replica.Machines}
+   * @param machineId see {@link org.quorate.protocol.Machines}
    * @param distance from the shard's point
    * @param isFull whether the peer owns its share without this shard
    */
@@ -87,11 +89,11 @@ final class OwnerSelection {
     Iterables.addAll(owners, Iterables.filter(Iterables.concat(live, others), Candidate::isOwner));
     Iterables.addAll(live, Iterables.filter(others, Candidate::isLive));
     liveOwners = ImmutableList.copyOf(Iterables.filter(owners, Candidate::isLive));
+    Map<Long, Long> uptimesByMachine = new HashMap<>();
+    live.forEach(peer -> uptimesByMachine.merge(peer.machineId(), peer.uptimeMillis(), Math::max));
     List<Long> longestUptimes =
         Ordering.natural()
-            .greatestOf(
-                Lists.transform(live, Candidate::uptimeMillis),
-                Shards.getQuorumSize(owners.size()));
+            .greatestOf(uptimesByMachine.values(), Shards.getQuorumSize(owners.size()));
     provenMillis =
         owners.size() == 1 || live.isEmpty()
             ? 0

@@ -1,8 +1,10 @@
 package org.quorate.node.replica.health;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +12,7 @@ import java.util.function.Predicate;
 import org.quorate.node.replica.PeerHealth;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
+import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Heartbeat;
 
@@ -31,6 +34,8 @@ public final class FailureDetector {
 
   /** Keyed with the address too, because a running copy of a dead owner has the same key. */
   private final Map<Peer, PeerHealth> healthByOwner = new LinkedHashMap<>();
+
+  private final Map<Peer, Long> machineIdsByOwner = new HashMap<>();
 
   private long tick;
   private boolean hasLostContact;
@@ -81,23 +86,33 @@ public final class FailureDetector {
       }
     }
     healthByOwner.values().removeIf(health -> health.getSharedTick() != tick);
+    machineIdsByOwner.keySet().retainAll(healthByOwner.keySet());
     List<PeerHealth> probed = new ArrayList<>();
-    int doubtedCount = 0;
     boolean isAnySuspected = false;
     for (PeerHealth health : healthByOwner.values()) {
       if (health.pollProbe(tick, isOverloaded)) {
         probed.add(health);
       }
-      doubtedCount += health.hasMissedHeartbeat() ? 1 : 0;
+
       isAnySuspected |= health.isSuspected();
     }
     boolean hadLostContact = hasLostContact;
     // Mirrors hasFailed. With a stricter rule, a node could be evicted and stay eligible.
-    hasLostContact = isAnySuspected && 2 * doubtedCount > healthByOwner.size();
+    hasLostContact =
+        isAnySuspected
+            && 2 * countMachines(PeerHealth::hasMissedHeartbeat) > countMachines(health -> true);
     if (hasLostContact && !hadLostContact) {
       context.directory().reportLostContact();
     }
     return probed;
+  }
+
+  /** Returns the number of machines with a co-owner that matches {@code filter}. */
+  private long countMachines(Predicate<PeerHealth> filter) {
+    return Maps.filterValues(healthByOwner, filter::test).keySet().stream()
+        .map(machineIdsByOwner::get)
+        .distinct()
+        .count();
   }
 
   /**
@@ -170,6 +185,9 @@ public final class FailureDetector {
         replica.getViews().get(index).health =
             healthByOwner.computeIfAbsent(
                 replica.getOwners().get(index), key -> new PeerHealth(tick));
+        machineIdsByOwner.computeIfAbsent(
+            replica.getOwners().get(index),
+            owner -> Machines.getMachineId(replica.getConfiguration(), owner.computePosition()));
       }
     }
   }
