@@ -11,7 +11,7 @@
 
 **Cost.** One hash of each value for each event in the gateway. Not measured.
 
-**Left.** The TypeScript client promises that a watch's versions never decrease. It therefore keeps a fork's value until the network's version is at least as high.
-It could confirm a lower version with a new read and then yield it, as the gateway and the Java client do. That would break the promise for its callers, and was not built.
+**Lower versions.** The TypeScript client first yielded none, and so kept a fork's value until the network's version was as high. It now confirms a lower
+version with a new read and then yields it, as the Java client does.
 
-**Tests.** `ForkedWatchTest`, and `forked-watch.test.ts`, whose second test is expected to fail.
+**Tests.** `ForkedWatchTest`, and `forked-watch.test.ts`.

@@ -2,8 +2,10 @@ import {
   addTimeout,
   type ClientOptions,
   GatewayError,
+  GenerationChangedError,
   Http,
   isPermanent,
+  rejectsEveryCopy,
   retryUntil,
   waitForBackoff,
 } from "./http.js";
@@ -15,6 +17,7 @@ import type {
   ListOptions,
   Outcome,
   RecordPage,
+  Refusal,
   Snapshot,
   TransactionRequest,
   TransactionResult,
@@ -46,9 +49,14 @@ function listKeys(request: TransactionRequest): string[] {
   return [...Object.keys({ ...expect, ...put, ...add, ...append }), ...(request.delete ?? [])];
 }
 
+function createResolution(id: string): HttpRequest {
+  return { method: "POST", target: `transactions/${encodeURIComponent(id)}/resolve` };
+}
+
 /**
  * A client of a Quorate gateway. Each call retries network errors and overload until its timeout.
- * Bad input, a wrong token and an ended credential reject at once with a `GatewayError`.
+ * Bad input, a wrong token and an ended credential reject at once with a `GatewayError`. Once a
+ * commit has been sent, the last two make its outcome "unknown", with the cause in `error`.
  */
 export class QuorateClient {
   readonly #http: Http;
@@ -121,7 +129,8 @@ export class QuorateClient {
 
   /**
    * Commits all writes of `request` or none, at most once for `id`. It repeats the request while
-   * the outcome is unknown. If it rejects, this call has changed nothing.
+   * the outcome is unknown. If it rejects, this call has changed nothing, unless the error is a
+   * `GenerationChangedError` with a `transactionId`.
    */
   commit(id: string, request: TransactionRequest): Promise<TransactionResult> {
     return runUnnested(() => this.#commit(id, request, this.#computeDeadline()));
@@ -130,7 +139,7 @@ export class QuorateClient {
   /**
    * Runs `body`, and commits its writes provided that no record it read has changed. After a
    * conflict it runs `body` again under a new ID. If it rejects, as it does with an exception of
-   * `body`, nothing was committed. `body` must not start another transaction.
+   * `body`, nothing was committed, except as for `commit`. `body` must not start another transaction.
    */
   runTransaction(
     body: (transaction: Transaction) => void | Promise<void>,
@@ -154,8 +163,11 @@ export class QuorateClient {
         this.#createId(deadline),
         runInScope(() => execution.runFunction(body)),
       ]);
-      let result: TransactionResult | undefined = execution.findRefusal(id);
-      if (!result) {
+      const refusal = execution.findRefusal(id);
+      let result: TransactionResult;
+      if (refusal) {
+        result = await this.#abortId(refusal, deadline);
+      } else {
         await options.onTransactionId?.(id);
         result = await this.#commit(id, execution.buildRequest(), deadline);
       }
@@ -171,17 +183,18 @@ export class QuorateClient {
 
   /** Returns the final outcome of `id`, and aborts it unless it has committed. */
   resolveOutcome(id: string): Promise<Outcome> {
-    return this.#fetchOutcome("POST", `transactions/${encodeURIComponent(id)}/resolve`);
+    return this.#fetchOutcome(createResolution(id));
   }
 
   /** Returns the outcome of `id` if one is recorded. It never aborts a running transaction. */
   peekOutcome(id: string): Promise<Outcome> {
-    return this.#fetchOutcome("GET", `transactions/${encodeURIComponent(id)}`);
+    return this.#fetchOutcome({ method: "GET", target: `transactions/${encodeURIComponent(id)}` });
   }
 
   /**
    * Yields a snapshot of `keys`, and then a newer one after each change, until the loop ends or
-   * its signal aborts. Versions never decrease but may be skipped. It reconnects indefinitely.
+   * its signal aborts. Versions may be skipped, and decrease only if the network's have, as after a
+   * fork. It reconnects indefinitely.
    */
   watch(
     keys: readonly string[],
@@ -221,9 +234,36 @@ export class QuorateClient {
         return result;
       });
     } catch (error) {
+      if (!(error instanceof GatewayError && isPermanent(error))) {
+        return { id, outcome: "unknown" };
+      }
+      if (error instanceof GenerationChangedError) {
+        throw new GenerationChangedError(error.message, error.getInvite(), id);
+      }
       // Any other rejection of a later request says nothing about an earlier one.
-      const isIdReused = error instanceof GatewayError && error.code === "id_reused";
-      if (isIdReused || (requestCount === 1 && isPermanent(error))) {
+      if (error.code === "id_reused" || (requestCount === 1 && rejectsEveryCopy(error))) {
+        throw error;
+      }
+      return { id, outcome: "unknown", error: error.code, message: error.message };
+    }
+  }
+
+  /** Any client may commit the ID of `refusal`, so the refusal is final only once it is aborted. */
+  async #abortId(refusal: Refusal, deadline: number): Promise<TransactionResult> {
+    const { id } = refusal;
+    try {
+      return await retryUntil(deadline, async () => {
+        const { outcome } = await this.#http.fetchJson<{ outcome: Outcome }>(
+          addTimeout(createResolution(id), deadline),
+          deadline,
+        );
+        if (outcome === "unknown") {
+          throw new Error(`the outcome of ${id} is unknown`);
+        }
+        return outcome === "aborted" ? refusal : { id, outcome: "expired" };
+      });
+    } catch (error) {
+      if (isPermanent(error)) {
         throw error;
       }
       return { id, outcome: "unknown" };
@@ -248,9 +288,8 @@ export class QuorateClient {
     return (await retryUntil(deadline, attempt)).id;
   }
 
-  async #fetchOutcome(method: string, path: string): Promise<Outcome> {
+  async #fetchOutcome(request: HttpRequest): Promise<Outcome> {
     const deadline = this.#computeDeadline();
-    const request = { method, target: path };
     const { outcome } = await this.#fetchWithRetries<{ outcome: Outcome }>(request, deadline);
     if (outcome === "committed") {
       await this.#watches.recordCommit(undefined, deadline);

@@ -23,6 +23,8 @@ export class GatewayError extends Error {
     readonly status: number,
     readonly code: string,
     message: string,
+    /** The transaction ID that the error concerns, if any. */
+    readonly transactionId?: string,
   ) {
     super(message);
   }
@@ -30,14 +32,15 @@ export class GatewayError extends Error {
 
 /**
  * The network was restored or adopted. Store `getInvite()`, and create a new client with it. Discard
- * every cached record and version, because commits may be lost and versions may have fallen.
+ * every cached record and version, because commits may be lost and versions may have fallen. If it
+ * has a `transactionId`, that ID may have committed before the change, so resolve it.
  */
 export class GenerationChangedError extends GatewayError {
   /** Private, so that a logged error has no secret. */
   readonly #invite: string;
 
-  constructor(message: string, invite: string) {
-    super(401, "generation_changed", message);
+  constructor(message: string, invite: string, transactionId?: string) {
+    super(401, "generation_changed", message, transactionId);
     this.#invite = invite;
   }
 
@@ -55,6 +58,17 @@ const MAX_BACKOFF_MS = 1_000;
 /** Returns whether repeating the request cannot help. Any other failure may be transient. */
 export function isPermanent(error: unknown): boolean {
   return error instanceof GatewayError && error.status < 500 && ![408, 429].includes(error.status);
+}
+
+/**
+ * Returns whether `error` rejects a commit for its content, so that no copy of it can have committed.
+ * A browser or a proxy may send a copy, and only the later one may meet an ended credential.
+ */
+export function rejectsEveryCopy(error: GatewayError): boolean {
+  return (
+    [400, 413, 414, 415, 431].includes(error.status) ||
+    (error.code === "forbidden" && error.transactionId !== undefined)
+  );
 }
 
 /** Waits for a random time whose limit doubles with `retryCount`. */
@@ -189,5 +203,6 @@ async function readFailure<T>(
     response.status,
     json.error ?? "http",
     json.message ?? `HTTP status ${response.status}`,
+    json.id,
   );
 }

@@ -108,7 +108,13 @@ export interface Refusal {
 /** After "unknown", commit again with the same `id`, or resolve it. */
 export type TransactionResult =
   | { readonly id: string; readonly outcome: "committed"; readonly by_earlier_call: boolean }
-  | { readonly id: string; readonly outcome: "unknown" | "expired" }
+  | {
+      readonly id: string;
+      readonly outcome: "unknown" | "expired";
+      /** The `GatewayError.code` of a rejection, such as "unauthorized", that a repeat would get too. */
+      readonly error?: string;
+      readonly message?: string;
+    }
   | Refusal;
 
 /** What became of a transaction ID. Only "unknown" can change. */

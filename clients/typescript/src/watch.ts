@@ -18,7 +18,10 @@ export type WatchState = "connected" | "polling" | "disconnected";
 export interface WatchOptions {
   /** Ends the watch. */
   readonly signal?: AbortSignal;
-  /** Called after each change of the state. An exception is logged, and the watch continues. */
+  /**
+   * Called after each change of the state. After an outage, the loop gets the missed changes before
+   * "connected" is reported. An exception is logged, and the watch continues.
+   */
   readonly onStateChange?: (state: WatchState) => unknown;
 }
 
@@ -34,6 +37,42 @@ function createStateReporter({ signal, onStateChange }: WatchOptions) {
       }
     }
   };
+}
+
+/** Reports the states of one connection. Only "disconnected" may overtake an earlier snapshot. */
+class StateOrder {
+  readonly #reportState: (state: WatchState) => unknown;
+  #state?: WatchState;
+  #receivedCount = 0;
+  #deliveredCount = 0;
+  /** How many snapshots have to be delivered before the latest state. */
+  #requiredCount = 0;
+
+  constructor(reportState: (state: WatchState) => unknown) {
+    this.#reportState = reportState;
+  }
+
+  /** Returns the number of a snapshot that has just arrived. */
+  countSnapshot(): number {
+    return ++this.#receivedCount;
+  }
+
+  addState(state: WatchState): void {
+    this.#state = state;
+    this.#requiredCount = state === "disconnected" ? 0 : this.#receivedCount;
+    this.recordDelivery(this.#deliveredCount);
+  }
+
+  recordDelivery(snapshotNumber: number): void {
+    this.#deliveredCount = snapshotNumber;
+    if (this.#state && snapshotNumber >= this.#requiredCount) {
+      this.#reportState(this.#state);
+    }
+  }
+}
+
+function hasVersions(snapshot: Snapshot, minVersions: Map<string, Version>): boolean {
+  return [...snapshot].every(([key, { version }]) => version >= (minVersions.get(key) ?? 0));
 }
 
 function raiseVersions(minVersions: Map<string, Version>, snapshot: Snapshot): void {
@@ -78,17 +117,19 @@ async function* skipToLatest<T>(source: AsyncIterable<T>): AsyncGenerator<T, voi
 
 async function* parseSnapshots(
   events: AsyncIterable<string>,
+  states: StateOrder,
   onEvent: (state: WatchState | undefined) => void,
-): AsyncGenerator<SnapshotJson, void> {
+): AsyncGenerator<[SnapshotJson, number], void> {
   for await (const data of events) {
     const event = parseJson<SnapshotJson | { state: WatchState } | { message: string }>(data);
     if ("message" in event) {
       throw new GatewayError(401, "unauthorized", event.message);
     } else if ("state" in event) {
+      states.addState(event.state);
       onEvent(event.state);
     } else {
       onEvent(undefined);
-      yield event;
+      yield [event, states.countSnapshot()];
     }
   }
 }
@@ -156,9 +197,8 @@ export class Watches {
         // A new connection starts with the current state, which may be the previous one.
         // After a fork or a revival, an equal version can have another value.
         if (
-          (records.some(([key, { version }]) => version !== previous.get(key)?.version) ||
-            records.some(([key, { bytes }]) => !areBytesEqual(bytes, previous.get(key)?.bytes))) &&
-          records.every(([key, { version }]) => version >= (minVersions.get(key) ?? 0))
+          records.some(([key, { version }]) => version !== previous.get(key)?.version) ||
+          records.some(([key, { bytes }]) => !areBytesEqual(bytes, previous.get(key)?.bytes))
         ) {
           previous = new Map(snapshot);
           this.recordRead(snapshot);
@@ -171,7 +211,11 @@ export class Watches {
   }
 
   async #refreshSnapshot(keys: string[], watch: OpenWatch): Promise<Snapshot> {
+    // The read has all that the client has seen so far, unless the network has lost it.
     watch.isOvertaken = false;
+    for (const key of keys) {
+      watch.minVersions.set(key, 0);
+    }
     const read = this.#readSnapshot(keys);
     watch.refresh = Promise.allSettled([read]);
     try {
@@ -200,22 +244,27 @@ export class Watches {
       };
       try {
         const response = await this.#http.openStream(request, connection.signal);
-        const events = parseSnapshots(readEvents(response, restartTimer), (state) => {
+        const states = new StateOrder((state) => connection.signal.aborted || reportState(state));
+        const events = parseSnapshots(readEvents(response, restartTimer), states, (state) => {
           if (state === "disconnected" && this.#http.selectNextGateway()) {
             disconnect();
           } else {
             retryCount = 0;
           }
-          void (state && reportState(state));
         });
-        for await (const event of skipToLatest(events)) {
+        for await (const [event, snapshotNumber] of skipToLatest(events)) {
           let snapshot = decodeSnapshot(event);
-          while (watch.isOvertaken && !signal?.aborted) {
+          while (
+            (watch.isOvertaken || !hasVersions(snapshot, watch.minVersions)) &&
+            !signal?.aborted
+          ) {
             snapshot = await this.#refreshSnapshot(keys, watch);
           }
           if (signal?.aborted) {
             return;
           }
+          // The consumer gets the snapshot in this task, and may not resume this generator for long.
+          void waitForNextTask().then(() => states.recordDelivery(snapshotNumber));
           yield snapshot;
         }
       } catch (error) {

@@ -73,6 +73,26 @@ describe("a web app on another origin", { timeout: 300_000 }, () => {
     assert.equal(await app.evaluate(readError), "TypeError");
   });
 
+  test("commits nothing without an ID, because Chromium may resend the request", async () => {
+    const app = await openApp(allowedOrigin, { url, invite });
+
+    const status = await app.evaluate(
+      async (_, [target, bearer]) => {
+        const response = await fetch(`${target}/v1/transactions`, {
+          method: "POST",
+          headers: { Authorization: `Bearer ${bearer}`, "Content-Type": "application/json" },
+          body: JSON.stringify({ put: { "calendar/saw": "ada" } }),
+        });
+        return response.status;
+      },
+      [new URL(String(url[0])).origin, invite],
+    );
+
+    assert.equal(status, 403);
+    const snapshot = await network.createClient().getSnapshot(["calendar/saw"]);
+    assert.equal(snapshot.get("calendar/saw")?.version, 0);
+  });
+
   test("books and watches with its invite, also after its gateway is killed", async () => {
     const app = await openApp(allowedOrigin, { url, invite });
     const watch = await app.evaluateHandle((client) => client.watch(["calendar/drill"]));

@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { QuorateClient } from "../src/index.js";
-import { testKnownBug } from "./known-bug.js";
 
 /** Returns the first `count` values that a watch yields, if its gateway sends `events`. */
 async function readValues(events: [number, string | null][], count: number) {
@@ -40,20 +39,12 @@ test("yields another value of the same version, and no repeated one", async () =
   ]);
 });
 
-testKnownBug(
-  "yields a value that replaces a fork's higher version",
-  {
-    name: "fork-deletes-commits",
-    correctResult: ["fork", "ada"],
-    knownWrongResult: ["fork", "later"],
-  },
-  async () => {
-    const events: [number, string][] = [
-      [4, "fork"],
-      [2, "ada"],
-      [5, "later"],
-    ];
+test("yields a value that replaces a fork's higher version", async () => {
+  const events: [number, string][] = [
+    [4, "fork"],
+    [2, "ada"],
+    [5, "later"],
+  ];
 
-    return readValues(events, 2);
-  },
-);
+  assert.deepEqual(await readValues(events, 2), ["fork", "ada"]);
+});

@@ -53,6 +53,7 @@ test("a member continues with its converted invite", { timeout: 240_000 }, async
   );
   const error = await outdated.commit(id, request).catch((cause: unknown) => cause);
   assert.ok(error instanceof GenerationChangedError);
+  assert.equal(error.transactionId, id);
   assert.doesNotMatch(inspect(error) + JSON.stringify(error), /quorate:/);
 
   // The first gateway still serves the original network.

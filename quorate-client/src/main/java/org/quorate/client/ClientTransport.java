@@ -147,6 +147,18 @@ public interface ClientTransport {
       TimingRecorder timings,
       long timeoutMillis);
 
+  /**
+   * Submits an execution that another transport has left without a result. The expected versions of
+   * {@code request} are its reads. The result is empty if one is stale and the ID has not
+   * committed, so that the function may rerun.
+   */
+  CompletableFuture<Optional<TransactionResult>> startRepeatedExecution(
+      TransactionId id,
+      int callTag,
+      TransactionRequest request,
+      TimingRecorder timings,
+      long timeoutMillis);
+
   /** Starts {@link RecordClient#resolveOutcome}. */
   CompletableFuture<Outcome> startResolution(TransactionId id, long timeoutMillis);
 

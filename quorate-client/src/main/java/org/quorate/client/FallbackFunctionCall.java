@@ -2,10 +2,9 @@ package org.quorate.client;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Outcome;
@@ -18,13 +17,16 @@ import org.quorate.api.VersionedValue;
  * A function's call that outlives a change of transport. If the application knows the ID, the call
  * continues under it. Otherwise the ID, which another coordinator could not commit, is resolved,
  * and the call continues under a new one if it is aborted.
+ *
+ * <p>Invariant: the function reruns only once its previous execution cannot commit. So a commit
+ * with the call's tag is that of the last execution.
  */
 final class FallbackFunctionCall implements ClientTransport.FunctionCall {
   /** The part of the call that runs on one transport under one ID. */
   private record Part(ClientTransport transport, ClientTransport.FunctionCall steps) {}
 
+  private final FallbackTransport owner;
   private final TransportSelector selector;
-  private final Consumer<ClientTransport> onResult;
   private final @Nullable Supplier<TransactionId> idSource;
   private final int callTag;
   private final TimingRecorder timings;
@@ -36,19 +38,25 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
   /** The part that has served the latest execution. */
   private @Nullable Part executedPart;
 
+  /** The reads of the latest execution. */
+  private final Map<String, VersionedValue> reads = new HashMap<>();
+
+  /** The latest execution with the versions of its reads, while it may commit under {@link #id}. */
+  private @Nullable TransactionRequest submittedRequest;
+
   /** Whether an earlier part has used {@link #id}. */
   private boolean isRepeated;
 
   FallbackFunctionCall(
+      FallbackTransport owner,
       TransportSelector selector,
-      Consumer<ClientTransport> onResult,
       TransactionId id,
       int callTag,
       @Nullable Supplier<TransactionId> idSource,
       TimingRecorder timings,
       long timeoutMillis) {
     this.selector = selector;
-    this.onResult = onResult;
+    this.owner = owner;
     this.id = id;
     this.callTag = callTag;
     this.timings = timings;
@@ -66,17 +74,23 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
       List<String> keys, List<String> declaredKeys) {
     Part current = requireNonNull(part);
     try {
-      return selector.runStep(() -> current.steps().readRecords(keys, declaredKeys));
+      Map<String, VersionedValue> records =
+          selector.runStep(() -> current.steps().readRecords(keys, declaredKeys));
+      if (records != null) {
+        reads.putAll(records);
+      }
+      return records;
     } catch (IncompatibleVersionException exception) {
       // The part ends in the same way, and the next one reruns the function.
       return null;
     } finally {
-      onResult.accept(current.transport());
+      owner.observeResult(current.transport());
     }
   }
 
   @Override
   public void commitWrites(TransactionRequest writes) {
+    submittedRequest = RepeatedCalls.createRequest(reads, writes);
     requireNonNull(part).steps().commitWrites(writes);
   }
 
@@ -102,6 +116,8 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
           startPart();
         } else if (part.steps().awaitExecution()) {
           executedPart = part;
+          submittedRequest = null;
+          reads.clear();
           return true;
         } else {
           finishPart(part);
@@ -122,29 +138,21 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
       result = new TransactionResult.Unknown(id);
     } else if (isRepeated && idSource != null) {
       replaceId(transport, idSource);
+    } else if (submittedRequest != null) {
+      // A delegate or a gateway may still commit the request, so only a stale read ends it.
+      result =
+          ClientConnection.waitForResult(
+                  owner.startRepeatedExecution(
+                      id, callTag, submittedRequest, timings, deadline.getRemainingMillis()))
+              .orElse(null);
+      submittedRequest = null;
     } else {
-      boolean isCommitted = isRepeated && hasCommitted(transport);
       transport.checkOwnId(id, deadline.getRemainingMillis());
       part =
           new Part(
               transport,
               transport.startFunction(id, callTag, null, timings, deadline.getRemainingMillis()));
-      if (isCommitted) {
-        // A rerun would read the function's own writes. A cancelled part reports the commit.
-        while (part.steps().awaitExecution()) {
-          part.steps().cancelCall();
-        }
-        finishPart(part);
-      }
     }
-  }
-
-  private boolean hasCommitted(ClientTransport transport) {
-    Optional<Outcome> outcome =
-        ClientConnection.waitForResult(
-            transport.startOutcomeRead(id, deadline.getRemainingMillis()));
-    onResult.accept(transport);
-    return outcome.orElse(Outcome.UNKNOWN) == Outcome.COMMITTED;
   }
 
   /** Only an aborted ID may be replaced, because any other one has committed or still may. */
@@ -152,7 +160,7 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
     Outcome outcome =
         ClientConnection.waitForResult(
             transport.startResolution(id, deadline.getRemainingMillis()));
-    onResult.accept(transport);
+    owner.observeResult(transport);
     switch (outcome) {
       case COMMITTED -> result = new TransactionResult.Committed(id);
       case EXPIRED -> result = new TransactionResult.Expired(id);
@@ -160,6 +168,7 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
       case ABORTED -> {
         id = source.get();
         isRepeated = false;
+        submittedRequest = null;
       }
     }
   }
@@ -169,7 +178,7 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
       TransactionResult partResult = finished.steps().getResult();
       if (!(partResult instanceof TransactionResult.Unknown)
           || !selector.awaitReplacement(finished.transport(), deadline)) {
-        onResult.accept(finished.transport());
+        owner.observeResult(finished.transport());
         result = selector.observeRefusal(partResult);
       }
     } catch (IncompatibleVersionException exception) {

@@ -82,10 +82,12 @@ final class FallbackSubscription implements ClientTransport.Subscription {
     @Override
     public void offerSnapshot(ClientTransport.PendingSnapshot snapshot) {
       if (isCurrent()) {
+        // The transport may change during the delivery, which then drops the records.
         events.offerSnapshot(
             listener ->
                 isCurrent()
-                    && snapshot.deliverSnapshot(records -> deliverChange(records, listener)));
+                    && snapshot.deliverSnapshot(records -> deliverChange(records, listener))
+                    && isCurrent());
       }
     }
 

@@ -146,8 +146,21 @@ final class FallbackTransport implements ClientTransport {
       @Nullable Supplier<TransactionId> idSource,
       TimingRecorder timings,
       long timeoutMillis) {
-    return new FallbackFunctionCall(
-        selector, this::observeResult, id, callTag, idSource, timings, timeoutMillis);
+    return new FallbackFunctionCall(this, selector, id, callTag, idSource, timings, timeoutMillis);
+  }
+
+  @Override
+  public CompletableFuture<Optional<TransactionResult>> startRepeatedExecution(
+      TransactionId id,
+      int callTag,
+      TransactionRequest request,
+      TimingRecorder timings,
+      long timeoutMillis) {
+    return startCall(
+        (transport, millis) ->
+            transport.startRepeatedExecution(id, callTag, request, timings, millis),
+        timeoutMillis,
+        Optional.of(new TransactionResult.Unknown(id)));
   }
 
   @Override
@@ -254,7 +267,7 @@ final class FallbackTransport implements ClientTransport {
   }
 
   /** The watches' transport does not know what a call on its predecessor has read or committed. */
-  private void observeResult(ClientTransport transport) {
+  void observeResult(ClientTransport transport) {
     if (selector.isReplaced(transport)) {
       renewSubscriptions();
     }

@@ -134,8 +134,13 @@ final class LockedExecution implements TransactionBody {
   }
 
   @Override
-  public boolean acceptStaleRead(TransactionResult.Refused mismatch) {
-    return request != null && request.acceptStaleRead(mismatch);
+  public boolean isFunctionRead(String key) {
+    return request != null && request.isFunctionRead(key);
+  }
+
+  @Override
+  public void observeStaleRead(String key) {
+    requireNonNull(request).observeStaleRead(key);
   }
 
   @Override

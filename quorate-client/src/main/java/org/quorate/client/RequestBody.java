@@ -69,13 +69,13 @@ final class RequestBody implements TransactionBody {
   }
 
   @Override
-  public boolean acceptStaleRead(TransactionResult.Refused mismatch) {
-    if (isFromFunction
-        && request != null
-        && request.getExpectedVersions().containsKey(mismatch.key())) {
-      staleKey = mismatch.key();
-    }
-    return staleKey != null;
+  public boolean isFunctionRead(String key) {
+    return isFromFunction && request != null && request.getExpectedVersions().containsKey(key);
+  }
+
+  @Override
+  public void observeStaleRead(String key) {
+    staleKey = key;
   }
 
   @Override

@@ -219,6 +219,18 @@ final class UdpTransport implements ClientTransport {
   }
 
   @Override
+  public CompletableFuture<Optional<TransactionResult>> startRepeatedExecution(
+      TransactionId id,
+      int callTag,
+      TransactionRequest request,
+      TimingRecorder timings,
+      long timeoutMillis) {
+    RequestBody body = new RequestBody(request, /* isFromFunction= */ true, callTag, timings);
+    return startCommit(id, body, timeoutMillis)
+        .thenApply(result -> body.findStaleKey() == null ? Optional.of(result) : Optional.empty());
+  }
+
+  @Override
   public CompletableFuture<Outcome> startResolution(TransactionId id, long timeoutMillis) {
     return checkOutcomeAccess(
             id,

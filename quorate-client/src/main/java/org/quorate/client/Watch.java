@@ -35,7 +35,15 @@ public final class Watch implements AutoCloseable {
   /** The latest state whose turn in {@link #listenerCalls} has come. */
   private WatchState dequeuedState = WatchState.CONNECTING;
 
+  /** The subscription's latest state. Guarded by this, as is the next field. */
+  private WatchState sourceState = WatchState.CONNECTING;
+
+  /** How many states wait in {@link #listenerCalls}. */
+  private int queuedStateCount;
+
+  /** Follows {@link #sourceState}, but ends an outage only once its changes are delivered. */
   private volatile WatchState state = WatchState.CONNECTING;
+
   private volatile boolean isClosed;
   private final CompletableFuture<CredentialException> rejection = new CompletableFuture<>();
 
@@ -69,7 +77,10 @@ public final class Watch implements AutoCloseable {
             });
   }
 
-  /** Returns whether the watch currently learns of changes. */
+  /**
+   * Returns whether the watch currently learns of changes. It stays {@link WatchState#DISCONNECTED}
+   * until the listener has got the changes of that outage.
+   */
   public WatchState getState() {
     return state;
   }
@@ -115,18 +126,34 @@ public final class Watch implements AutoCloseable {
   }
 
   private synchronized void changeState(WatchState newState) {
-    if (state == newState) {
+    if (sourceState == newState) {
       return;
     }
-    state = newState;
+    sourceState = newState;
+    if (state != WatchState.DISCONNECTED) {
+      state = newState;
+    }
+    queuedStateCount++;
     callListener(
         () -> {
-          dequeuedState = newState;
+          dequeueState(newState);
           deliverState();
         });
   }
 
+  private synchronized void dequeueState(WatchState newState) {
+    queuedStateCount--;
+    dequeuedState = newState;
+  }
+
+  private synchronized void endOutage() {
+    if (queuedStateCount == 0 && !isSnapshotDue) {
+      state = sourceState;
+    }
+  }
+
   private void deliverState() {
+    endOutage();
     if (dequeuedState != reportedState
         && (!isSnapshotDue || dequeuedState == WatchState.DISCONNECTED)) {
       reportedState = dequeuedState;

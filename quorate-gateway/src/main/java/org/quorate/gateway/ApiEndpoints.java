@@ -170,6 +170,13 @@ final class ApiEndpoints {
   }
 
   void commitWithNewId(Exchange exchange, QuorateClient client) throws IOException {
+    // A browser sends Origin with every POST, and resends the request if its connection breaks.
+    if (exchange.getHeader("Origin") != null) {
+      throw new HttpError(
+          Code.FORBIDDEN,
+          "refused POST /v1/transactions with an Origin header, because a browser may send it twice;"
+              + " use POST /v1/ids, and then PUT /v1/transactions/ID");
+    }
     exchange.parseQuery(TIMEOUT);
     TransactionRequest request = readTransaction(exchange);
     QuorateClient timedClient = applyTimeout(exchange, client);

@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -162,11 +163,15 @@ public final class Gateway implements AutoCloseable {
     try {
       router.handleRequest(exchange);
     } catch (ForbiddenException exception) {
-      String key = exception.getKey();
-      throw new HttpError(
-          Code.FORBIDDEN,
-          String.valueOf(exception.getMessage()),
-          key == null ? Map.of() : Map.of("key", key));
+      Map<String, String> details = new LinkedHashMap<>();
+      if (exception.getKey() != null) {
+        details.put("key", exception.getKey());
+      }
+      if (exchange.getMethod().equals("PUT")) {
+        // Tells the caller that every gateway refuses this ID.
+        details.put("id", ApiEndpoints.parseId(exchange).toString());
+      }
+      throw new HttpError(Code.FORBIDDEN, String.valueOf(exception.getMessage()), details);
     } catch (TransactionIdReusedException exception) {
       throw new HttpError(
           Code.ID_REUSED,

@@ -126,6 +126,18 @@ class GatewayGuardTest {
     }
   }
 
+  @Test
+  void refusesTransactionWithoutIdFromBrowser() throws Exception {
+    try (TestGateway gateway = startGateway(LONG_TIMEOUT)) {
+      String body = "{\"add\":{\"resent\":{\"delta\":1}}}";
+      String headers = "Origin: http://localhost\r\nConnection: close\r\nContent-Length: ";
+
+      assertThat(gateway.exchangeRaw(POST_HEADERS + headers + body.length() + "\r\n\r\n" + body))
+          .startsWith("HTTP/1.1 403")
+          .contains("PUT /v1/transactions/ID");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "*", "null", "app.test", "https://*.test", "https://app.test/path"})
   void rejectsMalformedOrigin(String origin) {

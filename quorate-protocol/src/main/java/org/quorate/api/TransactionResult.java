@@ -16,7 +16,7 @@ public sealed interface TransactionResult {
    * The transaction is applied exactly once and is durable at a quorum of every record.
    *
    * @param byEarlierCall whether another call with this ID committed it. If so, nothing that this
-   *     call's function computed was written.
+   *     call's function computed was written. If not, its last execution is the stored one.
    */
   record Committed(TransactionId id, boolean byEarlierCall) implements TransactionResult {
     /** Creates the result of the call that committed. */

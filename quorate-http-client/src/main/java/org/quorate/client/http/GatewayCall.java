@@ -230,6 +230,12 @@ final class GatewayCall<T> {
       return body;
     }
     String message = body.getString("message");
+    if (error.equals("forbidden")
+        && response.request().method().equals("PUT")
+        && body.findString("id") == null) {
+      // Only this gateway's options refuse the request, which a proxy may have sent to another.
+      throw new IOException(message);
+    }
     throw switch (error) {
       case "bad_request", "body_too_large" -> new IllegalArgumentException(message);
       case "id_reused" ->

@@ -3,6 +3,7 @@ package org.quorate.client.http;
 import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.CredentialException;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -20,7 +21,6 @@ final class HttpCommit {
   private final TransactionId id;
   private final int callTag;
   private final TimingRecorder timings;
-  private boolean hasUnansweredRequest;
 
   HttpCommit(
       Gateways gateways,
@@ -33,11 +33,6 @@ final class HttpCommit {
     this.id = id;
     this.callTag = callTag;
     this.timings = timings;
-  }
-
-  /** Returns whether a request of this call may have committed without saying so. */
-  boolean hasUnansweredRequest() {
-    return hasUnansweredRequest;
   }
 
   /** Returns the query of a read that is locked for {@code holdMillis}, or ends the locks if 0. */
@@ -71,20 +66,19 @@ final class HttpCommit {
     try {
       answer = call.tryFetchAnswer(timeoutMillis);
     } catch (RuntimeException rejection) {
-      if (!hasUnansweredRequest && !call.isRepeated()) {
+      // A proxy may have repeated the request, and a credential can end between the copies.
+      if (!call.isRepeated() && !(rejection instanceof CredentialException)) {
         throw rejection;
       }
       return RepeatedCalls.handleRejection(id, rejection);
     }
-    hasUnansweredRequest |= call.isRepeated();
     if (!answer.isPresent()) {
       LOGGER.warn("The outcome of transaction {} is unknown: {}", id, call.getProblem());
       return new TransactionResult.Unknown(id);
     }
     TransactionResult result = answer.get().orElse(null);
     if (result instanceof TransactionResult.Committed committed) {
-      // An unanswered request of an earlier execution may have written other keys.
-      watches.observeCommit(committed.byEarlierCall() || hasUnansweredRequest ? null : request);
+      watches.observeCommit(committed.byEarlierCall() ? null : request);
     }
     return result;
   }

@@ -9,11 +9,9 @@ import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ForbiddenException;
-import org.quorate.api.Outcome;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -28,7 +26,8 @@ import org.quorate.client.UnavailableException;
 /**
  * Runs a function whose commit expects the versions of its reads. Those are snapshots at first, and
  * the gateway locks them after a conflict. It answers a stale read without ending the ID, so every
- * execution has the same one.
+ * execution has the same one. That answer proves that no copy of the request commits, and only it
+ * lets a submitted execution rerun.
  */
 final class HttpFunctionCall implements ClientTransport.FunctionCall {
   /** The end of the timeout is kept for turning a contended call into a definite refusal. */
@@ -96,10 +95,8 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
 
   @Override
   public void commitWrites(TransactionRequest writes) {
-    TransactionRequest.Builder request = TransactionRequest.newBuilder();
-    reads.forEach((key, record) -> request.expect(key, record.getVersion()));
-    writes.getWrites().forEach(request::write);
-    runStep(() -> commitRequest(request.build()));
+    TransactionRequest request = RepeatedCalls.createRequest(reads, writes);
+    runStep(() -> commitRequest(request));
   }
 
   @Override
@@ -114,10 +111,6 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
       holdMillis = 0;
       return;
     }
-    abortCall();
-  }
-
-  private void abortCall() {
     runStep(
         () ->
             refuseCall(
@@ -127,13 +120,10 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
 
   @Override
   public TransactionResult getResult() {
-    if (failure == null) {
-      return requireNonNull(result);
-    }
-    if (!commit.hasUnansweredRequest()) {
+    if (failure != null) {
       throw failure;
     }
-    return RepeatedCalls.handleRejection(id, failure);
+    return requireNonNull(result);
   }
 
   /** Reads the earlier keys again, because all reads of an execution belong to one snapshot. */
@@ -176,14 +166,6 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
             2 * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - readEndNanos),
             MIN_HOLD_MILLIS,
             MAX_HOLD_MILLIS);
-    // A rerun would read the function's own writes if the unanswered request has committed.
-    // The cancellation then reports that commit.
-    if (commit.hasUnansweredRequest()
-        && transport
-            .readOutcome(id, deadline.getRemainingMillis())
-            .equals(Optional.of(Outcome.COMMITTED))) {
-      abortCall();
-    }
   }
 
   private void refuseAfterDeadline(String readProblem) {

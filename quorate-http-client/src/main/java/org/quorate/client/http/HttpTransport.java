@@ -145,6 +145,20 @@ final class HttpTransport implements ClientTransport {
     return new HttpFunctionCall(this, id, createCommit(id, callTag, timings), timeoutMillis);
   }
 
+  @Override
+  public CompletableFuture<Optional<TransactionResult>> startRepeatedExecution(
+      TransactionId id,
+      int callTag,
+      TransactionRequest request,
+      TimingRecorder timings,
+      long timeoutMillis) {
+    HttpCommit commit = createCommit(id, callTag, timings);
+    return runInBackground(
+        () ->
+            Optional.ofNullable(
+                commit.sendRequest(request, /* isFromFunction= */ true, timeoutMillis)));
+  }
+
   private HttpCommit createCommit(TransactionId id, int callTag, TimingRecorder timings) {
     return new HttpCommit(gateways, watches, id, callTag, timings);
   }
@@ -187,7 +201,7 @@ final class HttpTransport implements ClientTransport {
     return runInBackground(() -> readOutcome(id, timeoutMillis));
   }
 
-  Optional<Outcome> readOutcome(TransactionId id, long timeoutMillis) {
+  private Optional<Outcome> readOutcome(TransactionId id, long timeoutMillis) {
     GatewayCall.Decoder<Outcome> decoder =
         answer -> {
           if ("unavailable".equals(answer.findString("reason"))) {

@@ -54,7 +54,7 @@ class FallbackClientTest extends NetworkTest {
 
   @Test
   void booksWithUdpBlockedAndReturnsToUdp() throws Exception {
-    Invite member = exemptGateway(network.createMember("ada"));
+    Invite member = network.exemptGateway(network.createMember("ada"));
     network.relay.setBlocked(true);
     FallbackClient client = connectClient(member, ClientOptions.DEFAULT);
     BlockingQueue<Long> versions = new LinkedBlockingQueue<>();
@@ -82,7 +82,7 @@ class FallbackClientTest extends NetworkTest {
 
   @Test
   void usesGatewayWhilePathDropsLargeDatagrams() throws Exception {
-    Invite member = exemptGateway(network.createMember("ada"));
+    Invite member = network.exemptGateway(network.createMember("ada"));
     String value = "x".repeat(5_000);
     TransactionFunction function = transaction -> transaction.put("calendar/drill", value);
     network.relay.setMaxDatagramBytes(1_100);
@@ -105,7 +105,7 @@ class FallbackClientTest extends NetworkTest {
   @Test
   void usesGatewayWhileOnlyLargeRepliesAreDropped() throws Exception {
     FallbackClient client =
-        connectClient(exemptGateway(network.createMember("ada")), ClientOptions.DEFAULT);
+        connectClient(network.exemptGateway(network.createMember("ada")), ClientOptions.DEFAULT);
     String value = "x".repeat(5_000);
     client.runTransaction(transaction -> transaction.put("calendar/drill", value));
 
@@ -120,7 +120,8 @@ class FallbackClientTest extends NetworkTest {
   @ValueSource(booleans = {false, true})
   void usesGatewayWhileOnlyPathOfOwnerDropsLargeDatagrams(boolean dropsRequests) throws Exception {
     Invite member =
-        exemptGateway(network.createMember("ada"))
+        network
+            .exemptGateway(network.createMember("ada"))
             .withBootstrapAddresses(List.of(network.startSecondNode(directory.resolve("second"))));
     String value = "x".repeat(50_000);
     putValue("calendar/drill", value);
@@ -163,7 +164,7 @@ class FallbackClientTest extends NetworkTest {
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void reportsTheOneOutcomeWhenUdpEndsInMidCommit(boolean isMember, boolean hasGivenId)
       throws Exception {
-    Invite invite = exemptGateway(isMember ? network.createMember("ada") : network.invite);
+    Invite invite = network.exemptGateway(isMember ? network.createMember("ada") : network.invite);
     Set<Boolean> hasFirstExecutionCommitted = new HashSet<>();
 
     // Progress messages can use up a client's datagrams, so that no cut of a round follows a
@@ -244,7 +245,8 @@ class FallbackClientTest extends NetworkTest {
 
   @Test
   void gatewayCommitsPortableIdButOnlyResolvesBoundId() throws IOException {
-    FallbackClient client = connectClient(exemptGateway(network.invite), ClientOptions.DEFAULT);
+    FallbackClient client =
+        connectClient(network.exemptGateway(network.invite), ClientOptions.DEFAULT);
     TransactionRequest request = TransactionRequest.newBuilder().append("ledger", "x").build();
     TransactionId boundId = client.createTransactionId();
     TransactionId portableId = client.createPortableTransactionId();
@@ -287,7 +289,7 @@ class FallbackClientTest extends NetworkTest {
   void usesGatewayWhenNodesHaveAnotherWireVersion() throws IOException {
 
     FallbackClient client =
-        connectClient(exemptGateway(network.createMember("ada")), ClientOptions.DEFAULT);
+        connectClient(network.exemptGateway(network.createMember("ada")), ClientOptions.DEFAULT);
     client.getRecord("calendar/a");
     upgradeNode();
 
@@ -330,13 +332,6 @@ class FallbackClientTest extends NetworkTest {
             TransportOptions.DEFAULT.withWireVersion(9));
     laterNode.start((sender, message) -> {});
     return network.relay.replaceNodePort(laterNode.getLocalPeer().address().getPort());
-  }
-
-  /** Returns {@code invite}, once the gateway's client of it is safe from {@link UdpRelay}. */
-  private Invite exemptGateway(Invite invite) throws IOException {
-    network.connectHttp(invite, network.gateway).getNetworkTime();
-    network.relay.exemptClients();
-    return invite;
   }
 
   private FallbackClient connectClient(Invite invite, ClientOptions options) throws IOException {

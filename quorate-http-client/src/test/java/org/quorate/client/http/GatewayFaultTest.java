@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -217,10 +216,6 @@ class GatewayFaultTest extends NetworkTest {
   }
 
   private FallbackClient connectWithUdpBlocked(TcpRelay relay) throws Exception {
-    Invite member = network.createMember("ada");
-    network.connectHttp(member, network.gateway).getNetworkTime();
-    network.relay.exemptClients();
-    network.relay.setBlocked(true);
-    return network.addResource(FallbackClient.connect(member, List.of(relay.getUrl())));
+    return network.connectWithUdpBlocked(network.createMember("ada"), relay.getUrl());
   }
 }

@@ -260,7 +260,7 @@ class QuorateHttpClientTest extends NetworkTest {
         network.startMock(
             exchange ->
                 TestNetwork.sendJson(
-                    exchange, 403, "{\"error\":\"forbidden\",\"message\":\"host\"}"));
+                    exchange, 400, "{\"error\":\"bad_request\",\"message\":\"query\"}"));
     RecordClient client = network.connectHttp(network.invite, network.startLossyProxy(), rejecting);
     TransactionId id = client.createTransactionId();
 

@@ -10,8 +10,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,6 +17,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.quorate.api.Invite;
 import org.quorate.api.Permission;
 import org.quorate.client.CredentialIssuer;
@@ -104,24 +104,37 @@ final class TestNetwork implements AutoCloseable {
 
   /** Returns a client whose {@code transport} is udp, http, or fallback with UDP blocked. */
   RecordClient connectOver(String transport, Invite holder) throws IOException {
+    return connectOver(transport, holder, gateway);
+  }
+
+  /** Like the other overload, with {@code url} in place of the gateway's. */
+  RecordClient connectOver(String transport, Invite holder, URI url) throws IOException {
     if (transport.equals("udp")) {
       return addResource(QuorateClient.connect(holder));
     }
-    RecordClient http = connectHttp(holder, gateway);
-    if (transport.equals("http")) {
-      return http;
-    }
-    // Only the gateway's client of the holder keeps its UDP.
-    http.getNetworkTime();
+    return transport.equals("http") ? connectHttp(holder, url) : connectWithUdpBlocked(holder, url);
+  }
+
+  /** Returns {@code holder}, once the gateway's client of it is safe from {@link UdpRelay}. */
+  Invite exemptGateway(Invite holder) throws IOException {
+    connectHttp(holder, gateway).getNetworkTime();
     relay.exemptClients();
+    return holder;
+  }
+
+  FallbackClient connectWithUdpBlocked(Invite holder, URI url) throws IOException {
+    exemptGateway(holder);
     relay.setBlocked(true);
-    return addResource(FallbackClient.connect(holder, List.of(gateway)));
+    return addResource(FallbackClient.connect(holder, List.of(url)));
   }
 
   /** Returns the URL of a server that stands in for a gateway. */
   URI startMock(HttpHandler handler) throws IOException {
     HttpServer server = HttpServer.create(ANY_PORT, 0);
     server.createContext("/", handler);
+    ExecutorService threads = Executors.newCachedThreadPool();
+    addResource(threads::shutdownNow);
+    server.setExecutor(threads);
     server.start();
     addResource(() -> server.stop(0));
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
@@ -129,24 +142,26 @@ final class TestNetwork implements AutoCloseable {
 
   /** Returns the URL of a proxy of the gateway that disconnects in place of answering a PUT. */
   URI startLossyProxy() throws IOException {
+    return startProxy(
+        call -> {
+          if (call.isCommit()) {
+            call.fetchResponse().body().close();
+          } else {
+            call.forwardRequest();
+          }
+        });
+  }
+
+  /**
+   * Returns the URL of a proxy of the gateway, which closes each exchange after {@code handler}.
+   */
+  URI startProxy(ProxyCall.Handler handler) throws IOException {
     HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     return startMock(
         exchange -> {
-          HttpRequest request =
-              HttpRequest.newBuilder(gateway.resolve(exchange.getRequestURI()))
-                  .header("Authorization", exchange.getRequestHeaders().getFirst("Authorization"))
-                  .header("Content-Type", "application/json")
-                  .method(
-                      exchange.getRequestMethod(),
-                      HttpRequest.BodyPublishers.ofByteArray(
-                          exchange.getRequestBody().readAllBytes()))
-                  .build();
-          HttpResponse<String> response =
-              http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
-          if (!request.method().equals("PUT")) {
-            sendJson(exchange, response.statusCode(), response.body());
+          try (exchange) {
+            handler.handleCall(new ProxyCall(http, gateway, exchange));
           }
-          exchange.close();
         });
   }
 

@@ -20,7 +20,10 @@ enum CallState {
   BACKING_OFF,
   /** A refusal rests on several records, and waits for their validation. */
   VALIDATING,
-  /** R9: the call is refused, and commits an aborted receipt before it reports that. */
+  /**
+   * R9: the call is refused, and commits an aborted receipt before it reports that. If the ID stays
+   * open for a remote function's rerun, it only reads the receipt.
+   */
   ABORTING,
   FINISHED;
 

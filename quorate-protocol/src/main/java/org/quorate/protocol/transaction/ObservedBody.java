@@ -78,8 +78,13 @@ final class ObservedBody implements TransactionBody {
   }
 
   @Override
-  public boolean acceptStaleRead(TransactionResult.Refused mismatch) {
-    return body.acceptStaleRead(mismatch);
+  public boolean isFunctionRead(String key) {
+    return body.isFunctionRead(key);
+  }
+
+  @Override
+  public void observeStaleRead(String key) {
+    body.observeStaleRead(key);
   }
 
   @Override

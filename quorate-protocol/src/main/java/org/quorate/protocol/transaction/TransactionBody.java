@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.quorate.api.Principal;
-import org.quorate.api.TransactionResult;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Change;
 
@@ -29,13 +28,16 @@ public interface TransactionBody {
     return RequestFingerprint.NO_CALL_TAG;
   }
 
-  /**
-   * Returns whether {@code mismatch}, of an expected version, is a stale read of a function that
-   * runs in another process. The call then ends as unknown and leaves the ID open for the rerun.
-   */
-  default boolean acceptStaleRead(TransactionResult.Refused mismatch) {
+  /** Returns whether the expected version of {@code key} is a read of a remote function. */
+  default boolean isFunctionRead(String key) {
     return false;
   }
+
+  /**
+   * Reports, before an unknown result, that no copy of the request has committed or can commit,
+   * because {@code key} has changed. The ID stays open for the function's rerun.
+   */
+  default void observeStaleRead(String key) {}
 
   /**
    * Reports, before the result, that another call has committed the ID.

@@ -588,11 +588,14 @@ final class TransactionCall implements Attempt.Listener {
   /** Ends the call as refused or expired, after seeking an aborted receipt if R9 requires one. */
   private void refuseCall(TransactionResult refused) {
     attempts.releaseAttempt(/* isDeclined= */ false);
-    if (body.keepsIdOpen()
-        || (refused instanceof TransactionResult.Refused mismatch
-            && mismatch.kind() == RefusalKind.VERSION_MISMATCH
-            && body.acceptStaleRead(mismatch))) {
+    if (body.keepsIdOpen()) {
       finishCall(new TransactionResult.Unknown(id));
+      return;
+    }
+    if (refused instanceof TransactionResult.Refused mismatch
+        && mismatch.kind() == RefusalKind.VERSION_MISMATCH
+        && body.isFunctionRead(requireNonNull(mismatch.key()))) {
+      reportStaleRead(mismatch.key());
       return;
     }
     if (isOnlyUse && !delegation.hasUnansweredRequest()) {
@@ -609,6 +612,25 @@ final class TransactionCall implements Attempt.Listener {
     delegation.close();
     discardExecution();
     runStep(CallState.ABORTING, this::commitAbortedReceipt);
+  }
+
+  /**
+   * Ends the call with its ID open, unless the ID has a receipt: a copy of the request may have
+   * changed {@code key} at another coordinator. No copy can commit after the mismatch.
+   */
+  private void reportStaleRead(String key) {
+    delegation.close();
+    discardExecution();
+    endStep(CallState.ABORTING);
+    Consumer<TransactionResult> onNoReceipt =
+        result -> {
+          if (!(result instanceof TransactionResult.Unknown)) {
+            body.observeStaleRead(key);
+          }
+          finishCall(new TransactionResult.Unknown(id));
+        };
+    setOperation(
+        FinalReceiptRead.startRead(context, id, body, this::finishWithReceipt, onNoReceipt));
   }
 
   private void commitAbortedReceipt() {

@@ -47,6 +47,33 @@ class WatchScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
+  /** There are more notices than an owner sends at once. */
+  @Test
+  void deliversMissedCommitWhoseNoticeIsQueuedBeforeReconnection() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient watcher = addClient();
+    List<List<Object>> eventsByWatch = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      List<Object> watchEvents = new ArrayList<>();
+      eventsByWatch.add(watchEvents);
+      watcher.startWatch(
+          List.of(KEY),
+          records -> watchEvents.add(requireNonNull(records.get(KEY)).getVersion()),
+          watchEvents::add);
+    }
+    runSeconds(1);
+
+    Partition partition = cluster.isolatePeers(List.of(watcher));
+    assertCommitted(startCommit(createCheckedPut("9")));
+    runSeconds(30);
+    partition.heal();
+    runSeconds(25);
+
+    assertThat(eventsByWatch)
+        .containsOnly(
+            List.of(1L, WatchState.CONNECTED, WatchState.DISCONNECTED, 2L, WatchState.CONNECTED));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {600, 900, 1_200})
   void connectsSoonAfterOutageInWhichItWasOpened(int outageSeconds) {

@@ -106,8 +106,14 @@ public final class KeyWatch {
   /** Set during the delay that follows a failure. */
   private @Nullable Timer retryTimer;
 
-  /** True while the latest snapshot that the listener has consumed may be a fork's. */
+  /**
+   * True while the latest snapshot that the listener has consumed may be a fork's, or may lack a
+   * commit that no owner has reported.
+   */
   private boolean isReplaced;
+
+  /** True from the subscription that follows an outage until the end of the next read. */
+  private boolean isReadDue;
 
   private boolean isReading;
   private boolean isDelivering;
@@ -264,6 +270,7 @@ public final class KeyWatch {
   private boolean isOutdated() {
     return records.isEmpty()
         || isReplaced
+        || isReadDue
         || Iterables.any(origins.values(), context.routes()::isReplaced)
         || Iterables.any(
             encodedKeys, key -> reportedTimestamps.getOrDefault(key, 0L) > getKnownTimestamp(key));
@@ -286,6 +293,7 @@ public final class KeyWatch {
 
   private void handleSnapshot(@Nullable Map<ByteString, Record> snapshot) {
     isReading = false;
+    isReadDue = false;
     deferredResults.scheduleStop();
     closeSubscriptionCall();
     if (snapshot == null) {
@@ -294,6 +302,7 @@ public final class KeyWatch {
     }
     Map<ByteString, Record> next = snapshot.isEmpty() ? describeReportedVersions() : snapshot;
     isReplaced |= origins.values().removeIf(context.routes()::isReplaced);
+    isReplaced |= state == WatchState.DISCONNECTED;
     snapshot.keySet().forEach(key -> origins.put(key, read.getOrigin(key)));
     read.releaseReplies();
     if (isReplaced) {
@@ -452,10 +461,11 @@ public final class KeyWatch {
       }
       if (isComplete()) {
         closeSubscriptionCall();
+        // A reply omits a commit whose notice is queued, so only a read ends an outage.
+        isReadDue = state == WatchState.DISCONNECTED;
       }
       handleNotice(sender, message);
-      // After an outage, a watch that has missed a commit is connected once it has delivered it.
-      if (isComplete() && !(state == WatchState.DISCONNECTED && isOutdated())) {
+      if (isComplete() && !isReadDue) {
         handleAvailable();
       }
     }
