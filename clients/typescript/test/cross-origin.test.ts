@@ -8,6 +8,7 @@ import { after, before, describe, test } from "node:test";
 import type { Browser, JSHandle } from "playwright-core";
 import type { ClientOptions, QuorateClient } from "../src/index.js";
 import { launchBrowser } from "./browser.js";
+import { testKnownBug } from "./known-bug.js";
 import { allocatePort, type Service, stopService, TestNetwork } from "./network.js";
 
 describe("a web app on another origin", { timeout: 300_000 }, () => {
@@ -66,6 +67,35 @@ describe("a web app on another origin", { timeout: 300_000 }, () => {
       assert.equal(await (await openApp(allowedOrigin, options)).evaluate(readError), 401);
     }
   });
+
+  testKnownBug(
+    "reads beside six open watches",
+    {
+      name: "browser-watches-block-calls",
+      correctResult: "read",
+      knownWrongResult: "TimeoutError",
+    },
+    async () => {
+      const options = { url: String(url[0]), invite };
+      const app = await openApp(allowedOrigin, options);
+
+      return app
+        .evaluate(
+          async (client, readerOptions) => {
+            for (let index = 0; index < 6; index++) {
+              await client.watch([`calendar/${index}`]).next();
+            }
+            const reader = new (client.constructor as typeof QuorateClient)(readerOptions);
+            return reader.getSnapshot(["calendar/drill"]).then(
+              () => "read",
+              (error) => error.name,
+            );
+          },
+          { ...options, timeoutMs: 3_000 },
+        )
+        .finally(() => app.evaluate(() => location.reload()));
+    },
+  );
 
   test("is blocked if its origin is not listed", async () => {
     const app = await openApp(`http://127.0.0.1:${appPort}`, { url, invite, timeoutMs: 3_000 });

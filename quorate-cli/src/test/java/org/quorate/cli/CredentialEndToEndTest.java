@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.quorate.cli.CommandResult.runCommand;
 
 import java.io.IOException;
@@ -17,9 +18,11 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.CredentialException;
 import org.quorate.api.CredentialException.Reason;
 import org.quorate.api.Invite;
@@ -31,12 +34,14 @@ import org.quorate.client.CallerClients;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.UnavailableException;
 import org.quorate.client.UnfinishedTransaction;
 import org.quorate.client.status.Readiness;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Peer;
+import org.quorate.testing.KnownBugError;
 
 /** Credentials through the command and the Java API, against three embedded nodes on loopback. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -314,6 +319,48 @@ class CredentialEndToEndTest {
 
     assertThat(result.exitCode()).isEqualTo(ExitCodes.USAGE);
     assertThat(result.errors()).contains("newer full invite");
+  }
+
+  @Test
+  @ExpectedToFail(value = "revoke-with-old-invite-misses-new", withExceptions = KnownBugError.class)
+  void successfulRevocationWithOldInviteEndsCredentialOfUnannouncedSecret() throws Exception {
+    Invite replacement = issuer.createReplacementInvite();
+    Invite member = new CredentialIssuer(replacement).createMemberInvite("ada", CALENDARS, null);
+
+    CommandResult revocation =
+        runCommand("credential", "revoke", writeInvite(fullInvite), "--subject=ada");
+    restartAllNodes(replacement);
+
+    assertThat(revocation.exitCode()).as("%s", revocation).isZero();
+    CommandResult read = runCommand("get", writeInvite(member), KEY);
+    KnownBugError.throwIf(read.errors().isEmpty());
+    assertThat(read.errors()).contains("is revoked");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "twice-replaced-credential-reported-unavailable",
+      withExceptions = KnownBugError.class)
+  @Tag("slow")
+  void memberLearnsOfTwoReplacements() throws Exception {
+    Invite member = issuer.createMemberInvite("ada", CALENDARS, null);
+    Invite invite = fullInvite;
+    for (int index = 0; index < 2; index++) {
+      Invite replacement = new CredentialIssuer(invite).createReplacementInvite();
+      restartAllNodes(replacement);
+      try (QuorateClient operator = QuorateClient.connect(replacement)) {
+        invite = new CredentialIssuer(replacement).finishReplacement(operator);
+      }
+      restartAllNodes(invite);
+    }
+
+    try (QuorateClient client =
+        QuorateClient.connect(member, ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)))) {
+      Throwable error = catchThrowable(() -> client.getRecord(KEY));
+
+      KnownBugError.throwIf(error instanceof UnavailableException);
+      assertThat(error).isInstanceOf(CredentialException.class);
+    }
   }
 
   @Test

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
@@ -41,6 +42,7 @@ import org.quorate.gateway.json.RecordLineReader;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.TransactionIdTag;
+import org.quorate.testing.KnownBugError;
 
 /** The commands against embedded nodes on loopback. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -418,6 +420,20 @@ class ImportExportTest {
             "{\"key\":\"a\",\"version\":3,\"value\":\"third\"}"));
 
     assertThat(runCommand("get", invite, "a").output()).contains("second");
+  }
+
+  @Test
+  @ExpectedToFail(value = "old-version-blocks-import", withExceptions = KnownBugError.class)
+  void importsVersionThatOnlyFirstReleasePermitted() throws IOException {
+    String line =
+        "{\"key\":\"a\",\"version\":%s,\"value\":\"1\"}".formatted(Limits.MAX_IMPORTED_VERSION + 1);
+
+    CommandResult result = importLines(startNetwork(), List.of(line));
+
+    KnownBugError.throwIf(
+        result.exitCode() == ExitCodes.USAGE
+            && result.errors().contains(Long.toString(Limits.MAX_IMPORTED_VERSION)));
+    assertThat(result.output()).contains("1 written");
   }
 
   @Test

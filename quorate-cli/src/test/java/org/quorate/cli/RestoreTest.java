@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.CredentialException;
 import org.quorate.api.GenerationChangedException;
 import org.quorate.api.Invite;
@@ -50,6 +51,7 @@ import org.quorate.gateway.GatewayConfig;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.Credentials;
+import org.quorate.testing.KnownBugError;
 import org.quorate.transport.Issuer;
 
 /**
@@ -144,6 +146,45 @@ class RestoreTest {
     assertRevoked(convertInvite(revokedMember, invite));
     assertThat(client.getRecord(KEY).getString()).isEqualTo("ada");
     assertThat(connectClient(invite).exportRecords((key, record) -> {})).isEqualTo(recordCount);
+  }
+
+  /** The old node and the member see what they would after a power cut. */
+  @Test
+  @ExpectedToFail(
+      value = "restore-leaves-old-majority-serving",
+      withExceptions = KnownBugError.class)
+  void returningOldNodeCommitsNothingBesideRestoredNetwork() throws Exception {
+    oldNode.close();
+    Invite invite = startRestoredNode("new", oldInvite);
+    importExport(invite);
+    startNode("old", oldInvite);
+
+    boolean isCommitted =
+        connectClient(member)
+            .runTransaction(transaction -> transaction.put(KEY, "bob"))
+            .isCommitted();
+
+    assertThat(connectClient(invite).getRecord(KEY).getString()).isEqualTo("ada");
+    KnownBugError.throwIf(isCommitted);
+  }
+
+  /** The genesis of release 0.1.0 has no {@code single_node}. */
+  @Test
+  @ExpectedToFail(value = "single-node-restore-stays-closed", withExceptions = KnownBugError.class)
+  void restoresOnOneNodeWithoutSingleNodeInGenesis() throws Exception {
+    Invite upgraded =
+        Invite.fromData(
+            oldInvite.getData().toBuilder()
+                .setGenesis(oldInvite.getGenesis().toBuilder().clearSingleNode())
+                .build());
+
+    CommandResult result =
+        runInit("new", "--restore=" + exportFile, writeInvite(upgraded), "--single-node");
+
+    KnownBugError.throwIf(result.errors().contains("--restore excludes --single-node"));
+    Invite invite = Invite.parse(result.output());
+    startNode("new", invite);
+    importExport(invite);
   }
 
   @Test

@@ -19,7 +19,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.runtime.Storage;
+import org.quorate.testing.KnownBugError;
 
 /** Runs the store in a child process, to kill it or to give it a small file system. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -61,6 +63,16 @@ class StoreProcessTest {
   }
 
   @Test
+  @ExpectedToFail(value = "full-disk-blocks-start", withExceptions = KnownBugError.class)
+  void storeOpensOnFullFileSystem() throws Exception {
+    List<String> lines = runOnSmallFileSystem("reopen");
+
+    KnownBugError.throwIf(
+        lines.size() == 1 && lines.get(0).matches("not opened: .*(No space|full|I/O error).*"));
+    assertThat(lines).containsExactly("recovered 1 tasks");
+  }
+
+  @Test
   void redoLogDoesNotFillSmallFileSystem() throws Exception {
     assertThat(runOnSmallFileSystem("overwrite")).containsExactly("warnings: []");
   }
@@ -87,7 +99,10 @@ class StoreProcessTest {
     }
   }
 
-  /** The child process. Its arguments are "kill", "fill" or "overwrite", and a data directory. */
+  /**
+   * The child process. Its arguments are "kill", "fill", "overwrite" or "reopen", and a data
+   * directory.
+   */
   public static void main(String[] arguments) throws IOException {
     Path path = Path.of(arguments[1]);
     ManualLoop loop = new ManualLoop();
@@ -101,12 +116,23 @@ class StoreProcessTest {
       try (SqliteStorage storage = store.getStorage()) {
         if (arguments[0].equals("kill")) {
           writeUntilKilled(storage, loop);
+        } else if (arguments[0].equals("reopen")) {
+          writeNextTask(storage);
+          storage.sync(() -> {});
+          loop.waitUntil(() -> storage.getBacklogBytes() == 0);
         } else {
           writeToFullDisk(storage, loop, path.resolve("filler"));
         }
       }
     }
-    System.out.println("recovered " + verifyStore(path) + " tasks");
+    if (arguments[0].equals("reopen")) {
+      fillFileSystem(path.resolve("filler"));
+    }
+    try {
+      System.out.println("recovered " + verifyStore(path) + " tasks");
+    } catch (IOException exception) {
+      System.out.println("not opened: " + exception.getMessage());
+    }
   }
 
   /** Writes 100 MB to 2 MB of values, with the default options. */
@@ -132,10 +158,14 @@ class StoreProcessTest {
     }
   }
 
-  private static void writeToFullDisk(SqliteStorage storage, ManualLoop loop, Path filler)
-      throws IOException {
+  private static void fillFileSystem(Path filler) {
     assertThatThrownBy(() -> Files.write(filler, new byte[16 << 20]))
         .hasMessageContaining("No space left");
+  }
+
+  private static void writeToFullDisk(SqliteStorage storage, ManualLoop loop, Path filler)
+      throws IOException {
+    fillFileSystem(filler);
     int[] syncedCount = {0};
     for (int index = 0; index < 400; index++) {
       writeNextTask(storage);

@@ -14,9 +14,11 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.Route;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -76,6 +78,19 @@ class AppendFloorScenarioTest extends ShardedScenario {
     assertThat(callC.result().isDone()).isFalse();
 
     finishChain("bc");
+  }
+
+  /** No request for the floor is answered, as when its shard has no quorum. */
+  @Test
+  @ExpectedToFail(value = "append-chain-uncut", withExceptions = KnownBugError.class)
+  void chainIsCutWhileFloorIsUnavailable() {
+    dropMessages(FLOOR_REQUEST);
+    runSeconds(3);
+    boolean isCut = callC.result().isDone();
+
+    removeNetworkFaults();
+    finishChain(isCut ? "cb" : "bc");
+    KnownBugError.throwIf(!isCut);
   }
 
   /** During the round, c learns that the owners of the floor are not the chosen chain. */

@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.LargeValues;
@@ -51,6 +52,7 @@ import org.quorate.protocol.wire.ValueOffer;
 import org.quorate.protocol.wire.ValuePiece;
 import org.quorate.protocol.wire.ValueReference;
 import org.quorate.protocol.wire.Votes;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.DishonestClient;
 import org.quorate.testkit.simulation.DishonestClient.AttemptName;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -470,6 +472,29 @@ final class DishonestClientScenarioTest extends MemberScenario {
 
     assertThat(sent).isEmpty();
     assertThat(getCount(nodeA, "vote_copies_dropped")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(value = "member-amplifies-and-floods", withExceptions = KnownBugError.class)
+  void ownerSendsUnknownPeerNoMoreBytesThanRequestHas() {
+    writeRecords(Map.of(CALENDAR, "x".repeat(300)));
+    List<Message> sent = recordMessagesToUnknownPeer();
+    LockRequest.Builder request =
+        createLock(own, encodeText("calendar/new"), LockRequest.Mode.WRITE, createPut(0, "x"))
+            .getLockRequest()
+            .toBuilder()
+            .setLearner(UNKNOWN_PEER.encode())
+            .addEntries(
+                LockRequest.Entry.newBuilder()
+                    .setKey(encodeText(CALENDAR))
+                    .setMode(LockRequest.Mode.READ));
+
+    sendAndWait(Message.newBuilder().setLockRequest(request));
+
+    int requestBytes = request.build().getSerializedSize();
+    int sentBytes = sent.stream().mapToInt(Message::getSerializedSize).sum();
+    assertThat(sentBytes).isLessThanOrEqualTo(8 * requestBytes);
+    KnownBugError.throwIf(sentBytes > requestBytes);
   }
 
   @Test

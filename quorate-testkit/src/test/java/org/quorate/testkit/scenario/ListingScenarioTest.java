@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.Permission;
 import org.quorate.api.Principal;
@@ -30,6 +31,7 @@ import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Partitions;
 import org.quorate.protocol.wire.ListRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.DishonestClient;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.ShardMap;
@@ -209,6 +211,25 @@ class ListingScenarioTest extends Scenario {
     assertThat(readPage(reader, new PageRequest(PARTITION, 1, cursor)).records().values())
         .containsExactly(createValue(2, "lent"));
     assertThat(downloads).isEmpty();
+  }
+
+  /** A gateway has a client for each caller, and no budget for their prefetched pages. */
+  @Test
+  @ExpectedToFail(
+      value = "prefetched-pages-exhaust-gateway-heap",
+      withExceptions = KnownBugError.class)
+  void idleClientReleasesPrefetchedPage() {
+    startCluster(3);
+    writeItems(3, "free");
+    SimulatedClient reader = addClient();
+    String cursor = readPage(reader, new PageRequest(PARTITION, 1, null)).cursor();
+    cursor = readPage(reader, new PageRequest(PARTITION, 1, cursor)).cursor();
+    runSeconds(600);
+    List<Envelope> downloads = watchMessages(DOWNLOAD);
+
+    assertThat(readPage(reader, new PageRequest(PARTITION, 1, cursor)).records().values())
+        .containsExactly(createValue(1, "free"));
+    KnownBugError.throwIf(downloads.isEmpty());
   }
 
   @Test

@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.wire.Message;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -92,9 +94,34 @@ class LongOutageScenarioTest extends Scenario {
   @ParameterizedTest
   @CsvSource({"PARTITION, 12", "POWER_CUT, 12", "POWER_CUT, 40"})
   void movesShardsOnlyBackWhileNodesReturn(Outage outage, int victimCount) {
-    startCluster(40, createSettings().withGenesis(genesis -> genesis.setEligibilityMillis(30_000)));
     // Returning owners stay newcomers for longer in an older network, so its age is fixed.
-    cluster.runFor(Duration.ofMillis(102_632 - cluster.getQueue().getMillis()));
+    Map<Long, List<SimulatedNode>> originalOwners =
+        runOutageAndReturn(outage, victimCount, Duration.ofMillis(102_632));
+
+    assertThat(getOwnersByShard()).isEqualTo(originalOwners);
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-repair-tails", withExceptions = KnownBugError.class)
+  void movesShardsBackInOlderNetwork() {
+    Map<Long, List<SimulatedNode>> originalOwners =
+        runOutageAndReturn(Outage.PARTITION, 12, Duration.ofMinutes(5));
+    boolean isLate = !getOwnersByShard().equals(originalOwners);
+
+    assertThat(
+            cluster.pollUntil(
+                () -> getOwnersByShard().equals(originalOwners),
+                Duration.ofSeconds(5),
+                Duration.ofMinutes(10)))
+        .isTrue();
+    KnownBugError.throwIf(isLate);
+  }
+
+  /** Ends 75 s after the victims' return, and returns the owners from before the outage. */
+  private Map<Long, List<SimulatedNode>> runOutageAndReturn(
+      Outage outage, int victimCount, Duration networkAge) {
+    startCluster(40, createSettings().withGenesis(genesis -> genesis.setEligibilityMillis(30_000)));
+    cluster.runFor(networkAge.minusMillis(cluster.getQueue().getMillis()));
     Map<Long, List<SimulatedNode>> originalOwners = getOwnersByShard();
     List<SimulatedNode> victims = cluster.getNodes().subList(40 - victimCount, 40);
     switch (outage) {
@@ -123,7 +150,7 @@ class LongOutageScenarioTest extends Scenario {
     runSeconds(75);
 
     assertThat(foreignCopies).isEmpty();
-    assertThat(getOwnersByShard()).isEqualTo(originalOwners);
+    return originalOwners;
   }
 
   @Test

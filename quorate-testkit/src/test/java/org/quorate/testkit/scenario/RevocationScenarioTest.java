@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Permission;
 import org.quorate.api.Principal;
 import org.quorate.api.VersionedValue;
@@ -20,6 +21,7 @@ import org.quorate.protocol.wire.Revocation;
 import org.quorate.protocol.wire.RevocationNotice;
 import org.quorate.protocol.wire.RevocationReply;
 import org.quorate.protocol.wire.RouteRequest;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.DatagramSettings;
@@ -71,6 +73,75 @@ class RevocationScenarioTest extends Scenario {
     List<Envelope> pulls = watchMessages(envelope -> envelope.message().hasRevocationRequest());
     runSeconds(REVOCATION_BOUND_SECONDS);
     assertThat(pulls).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "postdated-credential-survives-revocation",
+      withExceptions = KnownBugError.class)
+  void revocationEndsCredentialInUseFromIssuerWithFastClock() {
+    startCluster(3);
+    Principal member = createMember("ada", nodeA.getHost().getWallClockMillis() + 50_000);
+    assertThat(collectRejections(member)).isEmpty();
+
+    Revocation revocation =
+        SimulatedInvites.ISSUER.signRevocation("ada", nodeA.getHost().getWallClockMillis());
+    assertThat(sendNotice(cluster.addClient(), nodeA, List.of(revocation)).getProblem()).isEmpty();
+    runSeconds(REVOCATION_BOUND_SECONDS);
+
+    assertThat(collectRejections(createMember("ada", ISSUED_MILLIS))).hasSize(3);
+    List<Cause> rejections = collectRejections(member);
+    KnownBugError.throwIf(rejections.isEmpty());
+    assertThat(rejections).hasSize(3).containsOnly(Cause.REVOKED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "offline-node-accepts-revoked-member",
+      withExceptions = KnownBugError.class)
+  void returningNodeSendsNoRecordToRevokedMember() {
+    startCluster(3);
+    SimulatedClient member = cluster.addClient(createMember("ada", ISSUED_MILLIS));
+    member.readSnapshot(List.of(KEY));
+    nodeC.crash();
+    revokeSubjects(nodeA, List.of("ada"));
+    runSeconds(2);
+    dropMessages(
+        Messages.matchMessage(
+            message -> message.hasRevocationRequest() || message.hasRevocationNotice()));
+    nodeC.start();
+    runSeconds(20);
+    List<Envelope> replies =
+        watchMessages(Messages.READ_REPLY.and(Messages.matchRecipients(member)));
+
+    assertUnreadable(member);
+
+    assertThat(replies).allMatch(Messages.matchSenders(nodeC));
+    KnownBugError.throwIf(!replies.isEmpty());
+  }
+
+  /** The client has been served by the other nodes since they stored the revocation. */
+  @Test
+  @ExpectedToFail(value = "revoked-node-deceives-clients", withExceptions = KnownBugError.class)
+  void clientIgnoresReplyFromRevokedNode() {
+    startCluster(3);
+    SimulatedClient revokedNode = cluster.addClient(createNode(ISSUED_MILLIS));
+    revokeSubjects(nodeA, List.of("laptop"));
+    runSeconds(REVOCATION_BOUND_SECONDS);
+    assertThat(collectRejections(createNode(ISSUED_MILLIS))).hasSize(3).containsOnly(Cause.REVOKED);
+    SimulatedClient client = addClient();
+    client.getHost().setOutboundOnly(false);
+    List<Message> replies = new ArrayList<>();
+    long requestId =
+        client.getSession().getRequester().registerHandler((sender, reply) -> replies.add(reply));
+
+    revokedNode
+        .getSession()
+        .getContext()
+        .send(client.getHost().getPeer(), Message.newBuilder().setRequestId(requestId));
+    runSeconds(1);
+
+    KnownBugError.throwIf(!replies.isEmpty());
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.Message;
@@ -26,6 +27,8 @@ import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testing.KnownBugError;
+import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -81,7 +84,26 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
 
   @Test
   void learnerAnnouncesAbortWhoseProposalItHasMissed() {
-    startOrphans();
+    assertThat(countQueriesWhileLearnersMissProposals(createSettings())).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "own-replies-shorten-round-trip-estimate",
+      withExceptions = KnownBugError.class)
+  void learnerAnnouncesAbortWhoseProposalItHasMissedWithOtherSeeds() {
+    int queryCount = 0;
+    for (long seed = 2; seed <= 6; seed++) {
+      orphans.clear();
+      queryCount += countQueriesWhileLearnersMissProposals(ClusterSettings.createDefault(seed));
+    }
+
+    KnownBugError.throwIf(queryCount > 0);
+  }
+
+  /** Returns the number of queries about overdue locks. */
+  private int countQueriesWhileLearnersMissProposals(ClusterSettings settings) {
+    startOrphans(settings);
     runSeconds(10);
     MessageRule proposals =
         dropMessages(
@@ -97,8 +119,9 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
     runSeconds(SETTLE_BOUND.toSeconds() - 10);
 
     assertThat(proposals.getMatchCount()).isPositive();
-    assertThat(queries.size()).as("queries about overdue locks").isZero();
+    int queryCount = queries.size();
     assertAllAborted();
+    return queryCount;
   }
 
   /** Ranks differ between IDs, so the orphans cover the orders in which the faulty owners act. */
@@ -261,10 +284,13 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
   }
 
   private void startOrphans() {
+    startOrphans(createSettings());
+  }
+
+  private void startOrphans(ClusterSettings settings) {
     startCluster(
         7,
-        createSettings()
-            .withLinks(LinkModel.createUniform(Duration.ofMillis(50), Duration.ofMillis(300))));
+        settings.withLinks(LinkModel.createUniform(Duration.ofMillis(50), Duration.ofMillis(300))));
     observer = addClient();
     SimulatedClient client = addClient();
     dropMessages(VOTES.and(matchRecipients(client)));

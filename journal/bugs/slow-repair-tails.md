@@ -1,0 +1,11 @@
+# Some repairs take minutes
+
+**Open.** Found by a model-run reading of the docs and the journal.
+
+**How it showed.** A repair waits 120 s beside a slow refill. After 12 of 40 nodes were cut off for 45 s, all shards return to their owners within 75 s only in a young network. At an age of 5 minutes it takes 270 s in the simulator.
+
+**Cause.** For the second case, the limit on newcomers keeps returning [owners](../owners.md) out, for longer in an older network.
+
+**Fix to try.** Exempting the original owners gave four sleeping laptops a majority, and was dropped. Exempt those whose outage was short.
+
+**Test.** `LongOutageScenarioTest#movesShardsBackInOlderNetwork` is expected to fail. It covers the second case.

@@ -1,0 +1,24 @@
+# The status page makes misleading statements
+
+**Open.** Found by an independent, model-run test in Chromium.
+
+**How it showed.**
+
+| Situation | The page shows |
+|---|---|
+| One copy of the data after a revival, or a node over its disk limit | "Healthy" |
+| Enter on an ID without its last character | "never written" |
+| Enter on an unused ID after a revival | An extra record, "absent" with a version |
+| Four lookups during an outage | "The gateway does not answer", while it does |
+| A lookup during an outage | "the owners are overloaded" |
+| A conflict; a killed owner | "has yet to rejoin"; "has a failing disk" |
+| A revival on a node that the invite does not name | "No node answers" |
+| A value of 13,000 repetitions of mixed scripts | Nothing for 13 s |
+
+No lookup showed a wrong value or aborted an ID.
+
+**Cause.** Each has its own. The header ignores warnings and `conflicts`, `describeEither` tests the version, and `runLookup` aborts no earlier request.
+
+**Fix to try.** Correct each statement.
+
+**Test.** `operations.test.ts` is expected to fail. It covers the second row.
