@@ -1,11 +1,14 @@
-# Damage to both `sequence` and the last batch is not detected
+# Damage to both `sequence` and the last batch was not detected
 
-**Open.** Found by a model-run reading of the docs and the journal.
+**Found by** a model-run reading of the docs. **Fixed.**
 
-**How it showed.** A store without a valid `sequence` file, whose last redo batch is damaged, opens as intact without that acknowledged batch. A reachable co-owner that saw the write still exposes the rollback.
+**How it showed.** A store without a valid `sequence` file, whose last redo batch was damaged, opened as intact without that acknowledged batch, and could resume.
 
-**Cause.** Only `sequence` distinguishes a damaged last batch from one that a power loss has torn.
+**Cause.** Only `sequence` tells a damaged last batch from one that a power loss has torn, and an invalid file counted as 0.
 
-**Fix to try.** Count a store as restored if it has a torn batch and no valid `sequence`.
+**Fix.** A store with more than one batch and no valid number is suspect, so it merges every owner before it resumes. That needs no torn batch as evidence,
+because damage can erase its header too. A kill can leave the first batch without a number.
 
-**Test.** `StoreCorruptionTest#damagedLastBatchIsDetectedWithoutTheSequenceFile` is expected to fail.
+**Cost.** Damage to `sequence` alone also makes the node wait for every owner after a full restart.
+
+**Tests.** `StoreCorruptionTest.damagedLastBatchIsDetectedWithoutTheSequenceFile` and `ReadErrorTest.badSectorOfSmallFileIsDamage`.

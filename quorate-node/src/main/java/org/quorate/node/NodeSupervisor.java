@@ -358,6 +358,9 @@ final class NodeSupervisor {
       try {
         return NodeIncarnation.start(
             directory, config, invite, this::describeRestarts, this::handleLeaveRequest);
+      } catch (DamagedFileException exception) {
+        // One failed read shows this too. The next opening finds whether the damage is real.
+        throw new IOException(exception.getMessage(), exception);
       } catch (CorruptStoreException exception) {
         pendingCorruption = exception;
       }

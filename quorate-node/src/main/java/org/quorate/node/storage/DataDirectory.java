@@ -179,7 +179,13 @@ public final class DataDirectory implements Closeable {
       throws IOException {
     SqliteStorage storage =
         SqliteStorage.open(
-            storeDirectory, options, scheduler, loop, RedoLog.Syncer.FDATASYNC, this::verifyLock);
+            storeDirectory,
+            options,
+            scheduler,
+            loop,
+            RedoLog.Syncer.FDATASYNC,
+            UnreadableBlocks.Reader.DEFAULT,
+            this::verifyLock);
     try {
       return new OpenedStore(storage, storeDirectory, networkId);
     } catch (IOException | RuntimeException exception) {

@@ -2,6 +2,7 @@ package org.quorate.node.storage;
 
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.FormatMethod;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -36,6 +37,10 @@ final class Database {
         int writeVersion = access.read();
         checkIntegrity(
             writeVersion <= 2, "%s has write version %d, expected 2", file, writeVersion);
+      } catch (FileNotFoundException exception) {
+        throw exception;
+      } catch (IOException exception) {
+        throw new DamagedFileException(file + " has an unreadable header: " + exception, exception);
       }
     }
   }
@@ -66,11 +71,14 @@ final class Database {
     if (Files.exists(file)) {
       try (RandomAccessFile access = new RandomAccessFile(file.toFile(), "rw")) {
         byte[] buffer = new byte[REWRITE_BUFFER_BYTES];
-        for (int length = access.read(buffer); length > 0; length = access.read(buffer)) {
+        while (access.getFilePointer() < access.length()) {
+          int length = access.read(buffer);
           access.seek(access.getFilePointer() - length);
           access.write(buffer, 0, length);
         }
         access.getFD().sync();
+      } catch (IOException exception) {
+        throw new IOException("cannot rewrite " + file + ": " + exception.getMessage(), exception);
       }
     }
   }

@@ -12,11 +12,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.storage.BlockIndex.Block;
 import org.quorate.node.storage.BlockPage.Cell;
 import org.quorate.node.storage.SqliteEngine.Connection;
+import org.quorate.protocol.runtime.KeyRange;
 
 /** Verifies and writes the checkpointed rows. Used by one thread at a time. */
 final class RowTable implements Closeable {
@@ -157,12 +157,9 @@ final class RowTable implements Closeable {
     return pageCount;
   }
 
-  /**
-   * Passes on every intact or corrected entry, and the start and end of each range of keys that is
-   * lost.
-   */
-  void salvageEntries(EntrySink sink, BiConsumer<ByteString, ByteString> onLostRange)
-      throws IOException {
+  /** Passes on every intact or corrected entry, and returns the ranges of keys that are lost. */
+  List<KeyRange> salvageEntries(EntrySink sink) throws IOException {
+    List<KeyRange> lostRanges = new ArrayList<>();
     ByteString coveredEnd = ByteString.EMPTY;
     for (Block block : index.blocks) {
       byte[] content = pages.readVerifiedPage(block.pageId(), index.checksums);
@@ -174,7 +171,7 @@ final class RowTable implements Closeable {
       }
       BlockPage page = new BlockPage(content);
       if (!coveredEnd.equals(ByteString.copyFrom(page.lowKey))) {
-        onLostRange.accept(coveredEnd, ByteString.copyFrom(page.lowKey));
+        lostRanges.add(new KeyRange(coveredEnd, ByteString.copyFrom(page.lowKey)));
       }
       for (Cell cell = page.readCell(page.lowKey);
           cell != null;
@@ -182,7 +179,8 @@ final class RowTable implements Closeable {
         ByteString key = ByteString.copyFrom(cell.key());
         ByteString value = RowReader.readValue(pages, index.checksums, cell);
         if (value == null) {
-          onLostRange.accept(key, ByteString.copyFrom(Arrays.copyOf(cell.key(), key.size() + 1)));
+          lostRanges.add(
+              new KeyRange(key, ByteString.copyFrom(Arrays.copyOf(cell.key(), key.size() + 1))));
         } else {
           sink.addEntry(new Entry(key, value));
         }
@@ -190,8 +188,9 @@ final class RowTable implements Closeable {
       coveredEnd = ByteString.copyFrom(page.highKey);
     }
     if (index.checksums.length > 0 && !coveredEnd.equals(BlockPage.KEY_LIMIT)) {
-      onLostRange.accept(coveredEnd, BlockPage.KEY_LIMIT);
+      lostRanges.add(new KeyRange(coveredEnd, BlockPage.KEY_LIMIT));
     }
+    return lostRanges;
   }
 
   /** Writes what is left of the damaged pages to {@code output}. */

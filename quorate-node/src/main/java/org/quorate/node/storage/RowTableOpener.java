@@ -9,12 +9,14 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.FormatOneMigration;
 import org.quorate.protocol.files.DurableFiles;
+import org.quorate.protocol.runtime.CorruptStoreException;
+import org.quorate.protocol.runtime.KeyRange;
 import org.quorate.protocol.runtime.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,23 +46,59 @@ final class RowTableOpener {
   private final Path directory;
   private final Path file;
   private final Path rebuiltFile;
+  private final UnreadableBlocks unreadableBlocks;
 
-  RowTableOpener(SqliteEngine engine, Path directory) {
+  /** What the previous pass could not read; one empty range if it could not open the table. */
+  private @Nullable List<KeyRange> previousLostRanges;
+
+  RowTableOpener(SqliteEngine engine, Path directory, UnreadableBlocks unreadableBlocks) {
     this.engine = engine;
     this.directory = directory;
+    this.unreadableBlocks = unreadableBlocks;
     file = directory.resolve(FILE_NAME);
     rebuiltFile = directory.resolve("rebuilt.db");
   }
 
-  /** Returns an intact table with its index loaded, and registers it with {@code resources}. */
+  /**
+   * Returns an intact table with its index loaded, and registers it with {@code resources}. SQLite
+   * reports a failed read as corruption, so rows are given up only if every pass loses the same.
+   *
+   * @throws CorruptStoreException if no pass can verify any row
+   * @throws IOException if the passes differ, which changes no row
+   */
   RowTable openTable(Closer resources) throws IOException {
+    for (int pass = 1; ; pass++) {
+      boolean isLastPass = pass == UnreadableBlocks.CONFIRMATION_PASS_COUNT;
+      Closer passResources = resources.register(Closer.create());
+      try {
+        RowTable table = tryOpenTable(passResources, isLastPass);
+        if (table != null) {
+          deleteDatabase(directory.resolve(FormatOneReader.LOG_FILE_NAME));
+          return table;
+        }
+        passResources.close();
+      } catch (DamagedFileException exception) {
+        passResources.close();
+        verifySameLoss(List.of(new KeyRange(ByteString.EMPTY, ByteString.EMPTY)));
+        // Under frequent read errors, every pass can fail at a different read.
+        var unused = unreadableBlocks.findBadSectors(List.of(file));
+        if (isLastPass) {
+          throw new CorruptStoreException(String.valueOf(exception.getMessage()), exception);
+        }
+      }
+    }
+  }
+
+  /** Returns null if the table would lose rows, unless {@code isLossConfirmed}. */
+  private @Nullable RowTable tryOpenTable(Closer resources, boolean isLossConfirmed)
+      throws IOException {
     deleteDatabase(rebuiltFile);
     RowTable table = resources.register(new RowTable(engine, file));
     Checkpoint checkpoint = table.readCheckpoint();
     if (checkpoint.formatVersion() == FormatOneReader.FORMAT_VERSION) {
       table.close();
       migrateRows();
-      table = installRebuiltTable(resources);
+      return installRebuiltTable(resources);
     } else if (checkpoint.formatVersion() > RowTable.FORMAT_VERSION
         || checkpoint.formatVersion() < RowTable.COMPATIBLE_FORMAT_VERSION) {
       throw new IOException(
@@ -70,14 +108,25 @@ final class RowTableOpener {
               + ", but this release reads only versions up to "
               + RowTable.FORMAT_VERSION);
     } else if (!table.loadIndex(checkpoint)) {
-      salvageRows(table, checkpoint.sequence());
+      List<KeyRange> lostRanges = table.salvageEntries(entry -> {});
+      verifySameLoss(lostRanges);
+      if (!lostRanges.isEmpty() && !isLossConfirmed) {
+        return null;
+      }
+      salvageRows(table, checkpoint.sequence(), lostRanges);
       table.close();
-      table = installRebuiltTable(resources);
+      return installRebuiltTable(resources);
     } else if (checkpoint.formatVersion() < RowTable.FORMAT_VERSION) {
       table.raiseFormatVersion(checkpoint.sequence());
     }
-    deleteDatabase(directory.resolve(FormatOneReader.LOG_FILE_NAME));
     return table;
+  }
+
+  private void verifySameLoss(List<KeyRange> lostRanges) throws IOException {
+    if (previousLostRanges != null && !previousLostRanges.equals(lostRanges)) {
+      throw UnreadableBlocks.createUnstableReadError(file);
+    }
+    previousLostRanges = lostRanges;
   }
 
   private void migrateRows() throws IOException {
@@ -97,16 +146,14 @@ final class RowTableOpener {
         value == null ? null : FormatOneMigration.migrateValue(entry.key(), value));
   }
 
-  private void salvageRows(RowTable damaged, long sequence) throws IOException {
+  private void salvageRows(RowTable damaged, long sequence, List<KeyRange> lostRanges)
+      throws IOException {
     Set<ByteString> loggedKeys = readLoggedReportKeys(sequence);
-    List<Entry> lostRanges = new ArrayList<>();
     rebuildTable(
         sink -> {
-          damaged.salvageEntries(
-              sink,
-              (start, end) -> lostRanges.add(new Entry(createReportKey(start, loggedKeys), end)));
-          for (Entry lostRange : lostRanges) {
-            sink.addEntry(lostRange);
+          verifySameLoss(damaged.salvageEntries(sink));
+          for (KeyRange range : lostRanges) {
+            sink.addEntry(new Entry(createReportKey(range.start(), loggedKeys), range.end()));
           }
           return sequence;
         });

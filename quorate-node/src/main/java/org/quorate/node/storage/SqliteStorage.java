@@ -2,12 +2,15 @@ package org.quorate.node.storage;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.io.Closer;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +38,9 @@ import org.quorate.protocol.wire.StoredRows;
  * <p>If a task throws, its writes may be incomplete: call {@link #close} before the next task.
  */
 public final class SqliteStorage implements Storage, Closeable {
+  /** The files that a start reads whole. A bad sector of the rows' file costs only its page. */
+  private static final String SMALL_FILES_GLOB = "{marker,sequence,redo-*.log,*-wal}";
+
   /** Writes that nobody syncs wait this long for a sync to share. */
   private static final long UNSYNCED_DELAY_MILLIS = 1000;
 
@@ -121,6 +127,7 @@ public final class SqliteStorage implements Storage, Closeable {
       Scheduler scheduler,
       Executor loop,
       RedoLog.Syncer syncer,
+      UnreadableBlocks.Reader blockReader,
       Runnable lockCheck)
       throws IOException {
     this.resources = resources;
@@ -130,7 +137,12 @@ public final class SqliteStorage implements Storage, Closeable {
     DurableFiles.createDirectory(directory);
     Path rowsFile = directory.resolve(RowTableOpener.FILE_NAME);
     Closer closedLast = resources.register(Closer.create());
-    rowTable = new RowTableOpener(options.engine(), directory).openTable(resources);
+    UnreadableBlocks unreadableBlocks = new UnreadableBlocks(directory, blockReader);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, SMALL_FILES_GLOB)) {
+      unreadableBlocks.truncateAtBadSectors(ImmutableList.copyOf(files));
+    }
+    rowTable =
+        new RowTableOpener(options.engine(), directory, unreadableBlocks).openTable(resources);
     leaves = closedLast.register(new LeafReader(rowsFile));
     rowTable.locateLeaves(leaves);
     usedBytes = rowTable.getLatestIndex().countUsedBytes();
@@ -147,7 +159,10 @@ public final class SqliteStorage implements Storage, Closeable {
     lastSequence = redoLog.getLastSequence();
     sequenceFile = resources.register(new SequenceFile(directory, syncer));
     rolledBack = !isLogComplete || sequenceFile.readSequence() > lastSequence;
-    isSuspect = sequenceFile.isChangedExternally(lastSequence);
+    // Without that number, a damaged last batch passes as a torn one. A kill can precede the first.
+    isSuspect =
+        sequenceFile.isChangedExternally(lastSequence)
+            || (sequenceFile.readSequence() == 0 && lastSequence > 1);
     DurableFiles.syncFile(directory);
     logWorker = resources.register(new DiskWorker("quorate-redo-log", loop, lockCheck));
     checkpointWorker = resources.register(new DiskWorker("quorate-checkpoint", loop, lockCheck));
@@ -172,7 +187,14 @@ public final class SqliteStorage implements Storage, Closeable {
    */
   public static SqliteStorage open(
       Path directory, StoreOptions options, Scheduler scheduler, Executor loop) throws IOException {
-    return open(directory, options, scheduler, loop, RedoLog.Syncer.FDATASYNC, () -> {});
+    return open(
+        directory,
+        options,
+        scheduler,
+        loop,
+        RedoLog.Syncer.FDATASYNC,
+        UnreadableBlocks.Reader.DEFAULT,
+        () -> {});
   }
 
   /**
@@ -185,6 +207,7 @@ public final class SqliteStorage implements Storage, Closeable {
       Scheduler scheduler,
       Executor loop,
       RedoLog.Syncer syncer,
+      UnreadableBlocks.Reader blockReader,
       Runnable lockCheck)
       throws IOException {
     lockCheck.run();
@@ -196,7 +219,7 @@ public final class SqliteStorage implements Storage, Closeable {
     Closer resources = Closer.create();
     try {
       return new SqliteStorage(
-          resources, directory, options, scheduler, loop, checkedSyncer, lockCheck);
+          resources, directory, options, scheduler, loop, checkedSyncer, blockReader, lockCheck);
     } catch (IOException | RuntimeException exception) {
       try {
         throw resources.rethrow(exception);
@@ -214,7 +237,10 @@ public final class SqliteStorage implements Storage, Closeable {
     return rolledBack;
   }
 
-  /** See {@link SequenceFile#isChangedExternally}. The first batch erases that evidence. */
+  /**
+   * Returns whether the sequence file is damaged or {@linkplain SequenceFile#isChangedExternally
+   * changed}. The first batch erases that evidence.
+   */
   boolean isSuspect() {
     return isSuspect;
   }

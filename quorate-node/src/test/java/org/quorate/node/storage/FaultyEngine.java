@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiPredicate;
 import org.quorate.node.storage.SqliteEngine.Connection;
 import org.quorate.protocol.transaction.TransactionBody;
 
@@ -26,6 +29,9 @@ public final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
 
   /** Runs when a reader has kept SQLite from moving all of its WAL to the database file. */
   volatile TransactionBody afterBlockedWalFlush = () -> {};
+
+  /** A query that this accepts fails as it does in SQLite when a read returns EIO. */
+  public volatile BiPredicate<String, List<Object>> isQueryFailing = (sql, arguments) -> false;
 
   /** The thread of each read of a page. */
   final Multiset<Thread> pageReaders = ConcurrentHashMultiset.create();
@@ -53,6 +59,9 @@ public final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
         if (sql.startsWith("PRAGMA wal_checkpoint")) {
           flushWriteAheadLog(sql, visitor);
           return;
+        }
+        if (isQueryFailing.test(sql, Arrays.asList(arguments))) {
+          throw new DamagedFileException(file + ": database disk image is malformed", null);
         }
         if (sql.contains("FROM pages")) {
           pageReaders.add(Thread.currentThread());

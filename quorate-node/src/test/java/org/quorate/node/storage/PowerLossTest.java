@@ -57,7 +57,14 @@ class PowerLossTest {
     syncedFiles.clear();
     syncedFiles.put(SequenceFile.FILE_NAME, new byte[0]);
     try (SqliteStorage storage =
-        SqliteStorage.open(root.resolve("live"), OPTIONS, loop, loop, this::recordSync, () -> {})) {
+        SqliteStorage.open(
+            root.resolve("live"),
+            OPTIONS,
+            loop,
+            loop,
+            this::recordSync,
+            UnreadableBlocks.Reader.DEFAULT,
+            () -> {})) {
       for (String value : List.of(FIRST_VALUE, lastValue)) {
         interruptedStates.clear();
         previousState = acknowledgedState;

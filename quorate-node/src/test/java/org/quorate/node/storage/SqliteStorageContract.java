@@ -55,7 +55,8 @@ public abstract class SqliteStorageContract extends StorageContract {
       closeStorage();
       storage =
           options.engine() instanceof RedoLog.Syncer syncer
-              ? SqliteStorage.open(directory, options, loop, loop, syncer, () -> {})
+              ? SqliteStorage.open(
+                  directory, options, loop, loop, syncer, UnreadableBlocks.Reader.DEFAULT, () -> {})
               : SqliteStorage.open(directory, options, loop, loop);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

@@ -217,7 +217,12 @@ class SqliteStorageTest extends SqliteStorageContract {
     }
 
     try (Closer resources = Closer.create()) {
-      RowTable table = new RowTableOpener(engine, directory).openTable(resources);
+      RowTable table =
+          new RowTableOpener(
+                  engine,
+                  directory,
+                  new UnreadableBlocks(directory, UnreadableBlocks.Reader.DEFAULT))
+              .openTable(resources);
 
       assertThat(table.readCheckpoint().formatVersion()).isEqualTo(4);
     }

@@ -46,6 +46,7 @@ class StoreFencingTest {
                 loop,
                 loop,
                 channel -> takeLock(),
+                UnreadableBlocks.Reader.DEFAULT,
                 directory::verifyLock)) {
       assertWriteIsNotAcknowledged(storage);
     }

@@ -1,0 +1,108 @@
+package org.quorate.node.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.quorate.protocol.files.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells bad sectors, which are damage, from a volume that fails reads for a while and loses
+ * nothing. Closing a file releases the process's locks on it, so SQLite must not have these files
+ * open.
+ */
+final class UnreadableBlocks {
+  /** A failure counts as damage once this many passes over the files have found the same. */
+  static final int CONFIRMATION_PASS_COUNT = 5;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(UnreadableBlocks.class);
+  private static final int BLOCK_BYTES = PageTable.DISK_PAGE_BYTES;
+
+  /** Reads one block of a file. */
+  interface Reader {
+    Reader DEFAULT =
+        (file, channel, offset) -> channel.read(ByteBuffer.allocate(BLOCK_BYTES), offset);
+
+    void readBlock(Path file, FileChannel channel, long offset) throws IOException;
+  }
+
+  private final Path directory;
+  private final Reader reader;
+
+  UnreadableBlocks(Path directory, Reader reader) {
+    this.directory = directory;
+    this.reader = reader;
+  }
+
+  /** Returns the error for a failure that a later pass did not repeat, so nothing is discarded. */
+  static IOException createUnstableReadError(Object files) {
+    return new IOException(
+        "reads of "
+            + files
+            + " fail, and not at the same bad sectors each time; the disk is failing");
+  }
+
+  /**
+   * Truncates each of {@code files} at its first bad sector. Opening the store detects the loss.
+   */
+  void truncateAtBadSectors(List<Path> files) throws IOException {
+    for (Map.Entry<Path, BitSet> entry : findBadSectors(files).entrySet()) {
+      long offset = (long) entry.getValue().nextSetBit(0) * BLOCK_BYTES;
+      LOGGER.error("{} is unreadable at offset {}, and is truncated there", entry.getKey(), offset);
+      try (FileChannel channel = FileChannel.open(entry.getKey(), StandardOpenOption.WRITE)) {
+        channel.truncate(offset).force(/* metaData= */ true);
+      } catch (IOException exception) {
+        throw new IOException("cannot truncate " + entry.getKey() + ": " + exception, exception);
+      }
+    }
+  }
+
+  /**
+   * Returns the indexes of the blocks that fail in every pass, for each file that has one.
+   *
+   * @throws IOException if two passes differ, or if no block is readable
+   */
+  Map<Path, BitSet> findBadSectors(List<Path> files) throws IOException {
+    Map<Path, BitSet> first = scanFiles(files);
+    for (int pass = 1; pass < CONFIRMATION_PASS_COUNT && !first.isEmpty(); pass++) {
+      // The cached blocks of a lost volume stay readable, but its syncs fail.
+      DurableFiles.syncFile(directory);
+      if (!scanFiles(files).equals(first)) {
+        throw createUnstableReadError(first.keySet());
+      }
+    }
+    return first;
+  }
+
+  private Map<Path, BitSet> scanFiles(List<Path> files) throws IOException {
+    Map<Path, BitSet> failedIndexesByFile = new HashMap<>();
+    boolean hasReadableBlock = false;
+    for (Path file : files) {
+      try (FileChannel channel = FileChannel.open(file)) {
+        long size = channel.size();
+        for (int index = 0; (long) index * BLOCK_BYTES < size; index++) {
+          try {
+            reader.readBlock(file, channel, (long) index * BLOCK_BYTES);
+            hasReadableBlock = true;
+          } catch (ClosedChannelException exception) {
+            throw exception;
+          } catch (IOException exception) {
+            failedIndexesByFile.computeIfAbsent(file, unused -> new BitSet()).set(index);
+          }
+        }
+      }
+    }
+    if (!hasReadableBlock && !failedIndexesByFile.isEmpty()) {
+      throw new IOException("every read of " + files + " fails; the disk is failing");
+    }
+    return failedIndexesByFile;
+  }
+}

@@ -1,0 +1,168 @@
+package org.quorate.node.storage;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.quorate.node.storage.StorageContract.createModel;
+import static org.quorate.node.storage.StorageContract.readAllEntries;
+import static org.quorate.node.storage.StorageContract.writeRandomEntries;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.quorate.node.NodeConfig;
+import org.quorate.node.QuorateNode;
+import org.quorate.protocol.runtime.CorruptStoreException;
+
+/** Reads fail with EIO, for a while or for good, and no byte of the store has changed. */
+class ReadErrorTest {
+  private final Map<ByteString, ByteString> expected = createModel();
+  private final ManualLoop loop = new ManualLoop();
+  private final FaultyEngine engine = new FaultyEngine();
+  private BiPredicate<Path, Long> isBlockFailing = (file, offset) -> false;
+  @TempDir private Path directory;
+
+  /** The first store checkpoints every batch, and the second leaves its batches in the log. */
+  @BeforeEach
+  void writeStore() throws IOException {
+    Random random = new Random(1);
+    for (long checkpointBytes : new long[] {1, 1 << 20}) {
+      try (SqliteStorage storage = openStorage(checkpointBytes)) {
+        for (int index = 0; index < 5; index++) {
+          writeRandomEntries(random, 40, storage, expected);
+          storage.put(copyFromUtf8("key " + index), copyFromUtf8("value"));
+          expected.put(copyFromUtf8("key " + index), copyFromUtf8("value"));
+          storage.sync(() -> {});
+          loop.waitUntil(() -> storage.getBacklogBytes() == 0 && !storage.isCheckpointing());
+        }
+      }
+    }
+  }
+
+  @CartesianTest
+  void randomReadErrorsDiscardNothing(
+      @CartesianTest.Values(doubles = {0.02, 0.1, 0.5, 1}) double errorProbability,
+      @CartesianTest.Values(strings = {"rows.db", ""}) String fileSuffix)
+      throws IOException {
+    Random random = new Random(2);
+    engine.isQueryFailing = (sql, arguments) -> random.nextDouble() < errorProbability;
+    isBlockFailing =
+        (file, offset) ->
+            file.toString().endsWith(fileSuffix) && random.nextDouble() < errorProbability;
+
+    for (int startCount = 0; startCount < 50; startCount++) {
+      try {
+        openStorage(1 << 20).close();
+      } catch (IOException | DamagedFileException exception) {
+        assertThat(exception).hasMessageContaining(directory.toString());
+      }
+    }
+
+    engine.isQueryFailing = (sql, arguments) -> false;
+    isBlockFailing = (file, offset) -> false;
+    verifyStoreIsIntact();
+  }
+
+  /** Each page works again after {@code errorCount} reads. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void burstOfReadErrorsDiscardsNothing(int errorCount) throws IOException {
+    Multiset<List<Object>> readCounts = HashMultiset.create();
+    engine.isQueryFailing =
+        (sql, arguments) -> sql.contains("FROM pages") && readCounts.add(arguments, 1) < errorCount;
+
+    try {
+      openStorage(1 << 20).close();
+    } catch (IOException exception) {
+      assertThat(exception).hasMessageContaining(directory.toString());
+    }
+
+    engine.isQueryFailing = (sql, arguments) -> false;
+    verifyStoreIsIntact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redo-*.log", "sequence"})
+  void badSectorOfSmallFileIsDamage(String glob) throws IOException {
+    Path badFile = TestFiles.findFile(directory, glob);
+    isBlockFailing = (file, offset) -> file.equals(badFile) && offset == 0;
+
+    try (SqliteStorage storage = openStorage(1 << 20)) {
+      assertThat(storage.isRolledBack() || storage.isSuspect()).isTrue();
+      assertThat(storage.get(copyFromUtf8("key 0"))).isEqualTo(copyFromUtf8("value"));
+    }
+  }
+
+  @Test
+  void badSectorOfSchemaIsCorruption() {
+    engine.isQueryFailing = (sql, arguments) -> true;
+    isBlockFailing = (file, offset) -> file.endsWith("rows.db") && offset == 0;
+
+    assertThatThrownBy(() -> openStorage(1 << 20))
+        .isExactlyInstanceOf(CorruptStoreException.class)
+        .hasMessageContaining("rows.db");
+  }
+
+  /** The checkpoint row is read once more after the table has been verified. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void nodeKeepsStoreAfterOneFailedRead(int failingReadNumber, @TempDir Path nodeDirectory)
+      throws IOException {
+    NodeConfig config =
+        NodeConfig.newBuilder()
+            .setDataDirectory(nodeDirectory)
+            .setListenAddress("127.0.0.1:0")
+            .setStorageEngine(engine)
+            .build();
+    QuorateNode.createSingleNodeNetwork(config);
+    AtomicInteger readCount = new AtomicInteger();
+    engine.isQueryFailing =
+        (sql, arguments) ->
+            sql.contains("FROM checkpoint") && readCount.incrementAndGet() == failingReadNumber;
+
+    try {
+      QuorateNode.start(config).close();
+    } catch (IOException exception) {
+      assertThat(exception).hasMessageContaining("rows.db");
+    }
+
+    assertThat(readCount).hasValueGreaterThanOrEqualTo(failingReadNumber);
+    assertThat(DataDirectory.hasDamagedData(nodeDirectory)).isFalse();
+  }
+
+  private void verifyStoreIsIntact() throws IOException {
+    try (SqliteStorage storage = openStorage(1 << 20)) {
+      assertThat(storage.isRolledBack() || storage.isSuspect()).isFalse();
+      assertThat(readAllEntries(storage).equals(expected)).as("the entries are unchanged").isTrue();
+    }
+    assertThat(directory.resolve(RowTableOpener.DAMAGED_PAGES_NAME)).doesNotExist();
+  }
+
+  private SqliteStorage openStorage(long checkpointBytes) throws IOException {
+    return SqliteStorage.open(
+        directory,
+        new StoreOptions(engine, checkpointBytes, Long.MAX_VALUE),
+        loop,
+        loop,
+        RedoLog.Syncer.FDATASYNC,
+        (file, channel, offset) -> {
+          if (isBlockFailing.test(file, offset)) {
+            throw new IOException("Input/output error");
+          }
+        },
+        () -> {});
+  }
+}
