@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SyncFailedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -168,7 +170,21 @@ final class ChangesCommand extends RecordCommand {
     if (isOutputClosed()) {
       throw new IOException("the cursor has not advanced past the unwritten keys");
     }
+    if (!events.isEmpty()) {
+      syncOutputFile();
+    }
     return isComplete;
+  }
+
+  /** A cursor that survives a power loss must not be ahead of the lines that do. */
+  private static void syncOutputFile() throws IOException {
+    try {
+      if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+        FileDescriptor.out.sync();
+      }
+    } catch (SyncFailedException exception) {
+      throw new IOException("cannot sync the output file; the cursor has not advanced", exception);
+    }
   }
 
   private void storeCursor(ChangeCursor next) throws IOException {

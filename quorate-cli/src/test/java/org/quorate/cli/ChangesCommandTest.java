@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.Invite;
@@ -23,6 +25,7 @@ import org.quorate.client.TransactionFunction;
 import org.quorate.protocol.ChangeLimits;
 import org.quorate.protocol.files.DurableFiles;
 import org.quorate.testcluster.TestCluster;
+import org.quorate.testkit.cluster.NodeLauncher;
 
 /** {@code quorate changes} against embedded nodes. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -62,6 +65,20 @@ class ChangesCommandTest {
     commitAndWait(transaction -> transaction.delete("slot/drill"));
     assertThat(runChanges(cluster.getInvite(), "--prefix=other/").output())
         .isEqualTo("{\"key_hash\":\"" + HashedKeys.formatHash("slot/drill") + "\"}\n");
+  }
+
+  /** A process's name in /proc is a regular file that accepts writes and refuses syncs. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void keepsCursorUnlessOutputFileIsSynced() throws Exception {
+    ProcessBuilder builder =
+        NodeLauncher.DEFAULT.createCommand(List.of(createArguments(cluster.getInvite())));
+    builder.command().addAll(0, List.of("sh", "-c", "exec \"$@\" >/proc/self/comm", "sh"));
+    Process process = builder.start();
+
+    assertThat(process.getErrorStream()).asString(UTF_8).contains("cannot sync the output file");
+    assertThat(process.waitFor()).isEqualTo(ExitCodes.ERROR);
+    assertThat(cursorFile).doesNotExist();
   }
 
   @Test
