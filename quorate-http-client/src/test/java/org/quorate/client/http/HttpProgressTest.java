@@ -1,0 +1,239 @@
+package org.quorate.client.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+import org.quorate.client.ClientOptions;
+import org.quorate.client.QuorateClient;
+import org.quorate.client.RecordClient;
+import org.quorate.client.UnfinishedTransaction;
+import org.quorate.testing.KnownBugError;
+
+/** Calls that should make progress. Each test forces its order of events, and measures no speed. */
+@Tag("slow")
+class HttpProgressTest extends NetworkTest {
+  private static final String BUSY_KEY = "calendar/busy";
+  private static final String OTHER_KEY = "calendar/other";
+  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A rival stops after this many commits, so that a starved call ends before its timeout. */
+  private static final int MAX_RIVAL_COUNT = 5;
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final AtomicInteger rivalCount = new AtomicInteger();
+
+  @Test
+  void functionWithOneReadTakesLocks() throws IOException {
+    assertCommitsBesideRival(List.of(BUSY_KEY));
+
+    assertThat(rivalCount).hasValue(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "http-function-with-two-reads-starves",
+      withExceptions = KnownBugError.class)
+  void functionWithTwoReadsTakesLocks() throws IOException {
+    assertCommitsBesideRival(List.of(BUSY_KEY, OTHER_KEY));
+
+    KnownBugError.throwIf(rivalCount.get() == MAX_RIVAL_COUNT);
+  }
+
+  /** The first gateway keeps sending its answer until the second one has a request, or for 15 s. */
+  @Test
+  @ExpectedToFail(value = "hedged-downloads-time-out", withExceptions = KnownBugError.class)
+  void sendsNoCopyWhileAnswerArrives() throws IOException {
+    String answer = createSnapshotJson(1, BUSY_KEY);
+    CountDownLatch copy = new CountDownLatch(1);
+    URI slow =
+        network.startMock(
+            exchange -> {
+              try (exchange) {
+                exchange.getResponseHeaders().set("Content-Type", "application/json");
+                exchange.sendResponseHeaders(200, 0);
+                for (int index = 0;
+                    index < 150
+                        && !Uninterruptibles.awaitUninterruptibly(copy, Duration.ofMillis(100));
+                    index++) {
+                  exchange.getResponseBody().write(' ');
+                  exchange.getResponseBody().flush();
+                }
+                exchange.getResponseBody().write(answer.getBytes(UTF_8));
+              }
+            });
+    URI second =
+        network.startMock(
+            exchange -> {
+              copy.countDown();
+              TestNetwork.sendJson(exchange, 200, answer);
+            });
+
+    VersionedValue record =
+        network
+            .connectHttp(network.invite, slow, second)
+            .withTimeout(LONG_TIMEOUT)
+            .getRecord(BUSY_KEY);
+
+    assertThat(record.getVersion()).isOne();
+    KnownBugError.throwIf(copy.getCount() == 0);
+  }
+
+  /** A read of the busy key alone overtakes each snapshot of the watch, as on a slow link. */
+  @Test
+  @ExpectedToFail(value = "http-watch-starved-by-own-reads", withExceptions = KnownBugError.class)
+  void watchDeliversBesideReadsOfItsBusyKey() throws Exception {
+    CompletableFuture<RecordClient> client = new CompletableFuture<>();
+    CompletableFuture<Long> deliveredVersion = new CompletableFuture<>();
+    URI gateway =
+        network.startMock(
+            exchange -> {
+              boolean isWatch = exchange.getRequestURI().getPath().endsWith("/watch");
+              String request =
+                  exchange.getRequestURI()
+                      + new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+              if (!request.contains("other")) {
+                TestNetwork.sendJson(
+                    exchange, 200, createSnapshotJson(1 + rivalCount.incrementAndGet(), BUSY_KEY));
+                return;
+              }
+              String snapshot = createSnapshotJson(1 + rivalCount.get(), BUSY_KEY, OTHER_KEY);
+              if (rivalCount.get() < MAX_RIVAL_COUNT) {
+                // A client that defers this read lets the snapshot arrive first.
+                client
+                    .thenAcceptAsync(reader -> reader.getRecord(BUSY_KEY))
+                    .completeOnTimeout(null, 30, TimeUnit.SECONDS)
+                    .join();
+              }
+              if (isWatch) {
+                exchange.getResponseHeaders().set("Content-Type", "text/event-stream");
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(("data: " + snapshot + "\n\n").getBytes(UTF_8));
+                exchange.getResponseBody().flush();
+              } else {
+                TestNetwork.sendJson(exchange, 200, snapshot);
+              }
+            });
+    RecordClient watcher = network.connectHttp(network.invite, gateway);
+
+    watcher.watch(
+        List.of(BUSY_KEY, OTHER_KEY),
+        records -> deliveredVersion.complete(records.get(BUSY_KEY).getVersion()));
+    client.complete(watcher);
+
+    KnownBugError.throwIf(deliveredVersion.get() > MAX_RIVAL_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "fallback-outbox-waits-for-timeout", withExceptions = KnownBugError.class)
+  void resolvesIdOfAnotherMemberBeforeTimeout() throws IOException {
+    Duration timeout = Duration.ofSeconds(5);
+    ClientOptions options =
+        ClientOptions.DEFAULT.withStateDirectory(directory.resolve("state")).withTimeout(timeout);
+    try (RecordClient ada = QuorateClient.connect(network.createMember("ada"), options)) {
+      ada.withTimeout(LONG_TIMEOUT).createTransactionId("of another member");
+    }
+    try (RecordClient ben =
+        FallbackClient.connect(network.createMember("ben"), List.of(network.gateway), options)) {
+      Stopwatch stopwatch = Stopwatch.createStarted();
+
+      assertThat(ben.resolveUnfinishedTransactions())
+          .map(UnfinishedTransaction::outcome)
+          .containsExactly(Outcome.UNKNOWN);
+
+      KnownBugError.throwIf(stopwatch.elapsed().compareTo(timeout.dividedBy(2)) > 0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fallback-function-stays-on-dead-gateway",
+      withExceptions = KnownBugError.class)
+  void functionLeavesDeadGatewayWhenUdpReturns() throws Exception {
+    AtomicBoolean isDead = new AtomicBoolean();
+    CountDownLatch failedRead = new CountDownLatch(1);
+    URI gateway =
+        network.startProxy(
+            call -> {
+              if (isDead.get()) {
+                failedRead.countDown();
+              }
+              call.forwardRequest(isDead);
+            });
+    FallbackClient client = network.connectWithUdpBlocked(network.createMember("ada"), gateway);
+    client.getRecord(BUSY_KEY);
+    assertThat(client.isUsingGateway()).isTrue();
+    CompletableFuture<TransactionResult> result =
+        client.runTransactionAsync(
+            client.createTransactionId(),
+            transaction -> {
+              isDead.set(true);
+              transaction.get(BUSY_KEY);
+              transaction.put(BUSY_KEY, "ada");
+            });
+    failedRead.await();
+
+    network.relay.setBlocked(false);
+    client.handleNetworkChange();
+    TestNetwork.waitUntil(() -> !client.isUsingGateway());
+
+    KnownBugError.throwIf(result.get() instanceof TransactionResult.Unknown);
+    assertThat(result.get().isCommitted()).isTrue();
+  }
+
+  /** Runs a function that reads {@code keys} in turn. A rival commits after each unlocked read. */
+  private void assertCommitsBesideRival(List<String> keys) throws IOException {
+    AtomicBoolean hasUnlockedRead = new AtomicBoolean();
+    URI proxy =
+        network.startMock(
+            exchange -> {
+              try (exchange) {
+                String target = exchange.getRequestURI().toString();
+                if (hasUnlockedRead.getAndSet(
+                        target.contains("/snapshot") && !target.contains("hold_ms"))
+                    && rivalCount.get() < MAX_RIVAL_COUNT) {
+                  putValue(BUSY_KEY, "rival " + rivalCount.incrementAndGet());
+                }
+                new ProxyCall(http, network.gateway, exchange).forwardRequest();
+              }
+            });
+
+    TransactionResult result =
+        network
+            .connectHttp(network.invite, proxy)
+            .withTimeout(LONG_TIMEOUT)
+            .runTransaction(
+                transaction -> {
+                  keys.forEach(transaction::get);
+                  transaction.put(BUSY_KEY, "ada");
+                });
+
+    assertThat(result).isInstanceOf(TransactionResult.Committed.class);
+  }
+
+  private static String createSnapshotJson(long version, String... keys) {
+    return Stream.of(keys)
+        .map(key -> "{\"key\":\"%s\",\"version\":%s,\"value\":\"1\"}".formatted(key, version))
+        .collect(Collectors.joining(",", "{\"records\":[", "]}"));
+  }
+}
