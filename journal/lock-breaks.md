@@ -84,7 +84,7 @@ Its commits of 125 calls after the step, for the test's seed and seeds 2 to 5:
 
 ## Time until a break
 
-"Before" is the product. "After" is b51384ca, which was removed: with it, `resolvesIdsAndWritesLockedRecordsDuringBacklog` committed 38 of 40 writes.
+"After" is the product. It was first removed, because with it `resolvesIdsAndWritesLockedRecordsDuringBacklog` committed 38 of 40 writes.
 
 Simulated seconds from the clients' crash until a quorum of each sampled key is free, on 40 nodes with seeds 1 to 3. A waiting call needs one more round trip.
 "After" probes both shards at once, and sends each request of a ballot twice. The copies alone gave 8.8 to 11.0 in the last row.

@@ -2,7 +2,7 @@
 
 This is a model-compiled list of what the project's requirements and the documents promise; a `.java` source means that class's Javadoc.
 The source CHANGELOG.md means its text at commit a37714e0.
-The [known issues](../docs/known-issues.md) are the open bugs that break them. Labels are stable, so their numbers have gaps.
+The [known issues](../README.md#known-issues) are the open bugs that break them. Labels are stable, so their numbers have gaps.
 
 ## The requirements
 
@@ -266,7 +266,7 @@ The [known issues](../docs/known-issues.md) are the open bugs that break them. L
 - N10 (B4) The 30 s run from the coordinator's last message, while quorums are reachable. An ID with no receipt lock at a quorum and no surviving lock may have no outcome until resolved. (docs/guarantees.md)
 - N11 (B4, F4) After regional faults on 400 nodes, 13 of 311,270 IDs settled late. (docs/performance.md)
 - N12 (B6, T6) 100 guarded bookings/s on one record have not passed on real nodes since the correctness fixes. (docs/performance.md)
-- N13 (B4, X9) Expired is a third outcome. Where a revival has lost the outcome of an ID that is dated after it, a retry can apply again. (docs/guarantees.md, docs/known-issues.md)
+- N13 (B4, X9) Expired is a third outcome. Where a revival has lost the outcome of an ID that is dated after it, a retry can apply again. (docs/guarantees.md, README.md)
 - N14 (B5) Without a quorum, portable IDs (`--id`, the gateway's) give unknown. (docs/guarantees.md)
 - N16 (B6) Snapshots with a busy key may time out. (docs/java-api.md)
 - N17 (B9) After a step to 20 times the capacity, little commits for about 12 s. (README.md)

@@ -8,3 +8,5 @@ Only an outage of a decision shard creates registers, one for each key that a va
 An earlier deletion gives two outcomes (`DeleteAfterAbandon` in `LockBreak.tla`). The fix is to keep chosen registers on disk alone, and to read them for each write.
 
 **Test.** `LockBreakScenarioTest.breaksLockAtRegisterLimit`, expected to fail. It passes with one register less.
+
+**Open conditions.** A record's owners have each [broken](../../docs/protocol/attempt-recovery.md#breaking-a-read-lock) 16,384 read locks within the retention period. Until those expire, a vanished client's read lock stays for as long as the shard of its ID has no quorum.

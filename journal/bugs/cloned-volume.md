@@ -38,3 +38,5 @@ of a virtual machine, leaves none. Only a wait for every owner would stop it, an
 
 **Tests.** `ClonedNodeScenarioTest`, with several clones in `clonedMinorityInPartitionDoesNotResume`.
 `cloneWithIdenticalHardwareInPartitionDoesNotResume` is run 1, and is expected to fail.
+
+**Open conditions.** A block-level clone of a node runs where it cannot reach its original. It goes unnoticed if it has the original's address, or its device number and permanent hardware addresses, of which a container has none. Two conflicting transactions can then both commit, as they can if a majority of the owners is cloned. When the sides meet, both stop until an operator chooses one.

@@ -18,3 +18,5 @@ whole volume is not recognized as a copy, and a store of an earlier release has 
 **Cost.** A copied store whose address has changed starts 2 s later.
 
 **Tests.** `CloneGuardTest`; `copyOfStoppedNodeStaysOutOfRunningNetwork` is expected to fail.
+
+**Open conditions.** A copy of a data directory is meant for a separate network, but starts before its [adoption](../../docs/recovery.md#adopting-a-moved-or-restored-network) and while its original is down. It joins the original network.

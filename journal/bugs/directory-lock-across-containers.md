@@ -38,3 +38,5 @@ that has read the file and is paused leaves the same kernel state and files as o
 
 **Tests.** `DescriptorLockTest`, `LockTakeoverTest` and `StoreFencingTest`. For the POSIX lock alone,
 `DirectoryLockTest.staysLockedByPausedHolderInAnotherPidNamespace` is expected to fail. It blocks the holder's renewals and names another namespace in the file.
+
+**Open conditions.** An app embeds a node with its own `SqliteEngine`, reads the node's `lock` file, and is paused within a second. A process in another container can then open the data directory, and a write that the app had begun can damage it.

@@ -32,3 +32,5 @@ format 2 that no checkpoint has reached still cost the whole block. At a majorit
 **Tests.** `DamageExtentTest`: `keepsIntactRecordOfDamagedPage`, `correctsEveryByteOfBlock`, `correctsTwoBytesOfBlock`,
 `checkpointAddsFingerprintToUnchangedBlockOfFormatTwo` and `refusesCorrectionThatOnlyChecksumConfirms`.
 `keepsIntactRecordBesideRecordWithThreeDamagedBytes` is expected to fail.
+
+**Open conditions.** Two of three owners each have three or more damaged bytes in one page, or any damage in a page that an upgrade has not yet rewritten. The shard stops.

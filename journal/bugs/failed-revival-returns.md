@@ -50,3 +50,5 @@ case must open. If only a minority returns, its later records look like commits 
 **Impossible: the last request.** `recover` asks the owner to open the shard, and gets no reply. Either the request was lost, or the reply was, and the shard serves behind a partition.
 The command and the lost owners have the same messages in both cases, and a further round only changes which request is last. An owner that has that request and hears of no conflict
 therefore opens the shard, also after a pause, although the command has failed.
+
+**Open conditions.** The command fails because its last request, which opens the shard, gets no reply. The lost owners then return and commit. If the new owner opens the shard before it hears of them, those commits are set aside.

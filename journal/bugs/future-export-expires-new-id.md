@@ -18,3 +18,5 @@ dates its IDs without one.
 | Let the first call of a bound ID lock below the watermark | Not built. Another client could be told that the ID is expired before that call commits, as in [expired-id-commits](expired-id-commits.md). |
 
 **Test.** `ImportExpiryScenarioTest`, an expected failure.
+
+**Open conditions.** An export whose timestamp is ahead of the clocks is imported. The next IDs of a client that has kept running are reported as expired.

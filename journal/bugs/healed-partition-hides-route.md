@@ -24,3 +24,5 @@ a scenario with 8 nodes and 40 lost ones did not show it on five seeds; in the o
 A client that has seen the outage can also fail one more call while its nodes make contact.
 
 **Tests.** `readsThroughSparesThatKnowAddressOfOwner` and `readsThroughSpareThatKnowsNoAddress` in `IsolatedSpareScenarioTest`, and their mutations.
+
+**Open conditions.** A client reaches only nodes that restarted during a network partition and know no current address of the others. Its calls wait for up to 8 s after the partition ends. They may fail for longer if each of the others has six or more peers and misses many addresses.

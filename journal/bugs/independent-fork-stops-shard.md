@@ -16,3 +16,5 @@ A rule that keeps the first chain in run 1 sets the acknowledged commits of run 
 
 **Test.** `RivalResumptionScenarioTest.forkWithMajorityOfNewNodesDoesNotStopNetwork` is expected to fail.
 A random run has no operator, so it ends there; see [how a run is attributed](../known-issue-attribution.md).
+
+**Open conditions.** The network and a fork have both restarted from the same configuration, and the fork gains a majority of new nodes. When they meet, a shard with the same prefix on both sides stops until `recover --keep`.

@@ -39,3 +39,5 @@ The scenario takes 25.9 to 27.0 s with five seeds on links of 150 to 300 ms. If 
 **Not tried.** A joining owner could activate from its resumption's merge, which would save one fetch (3.6 s in a trace of the slowest links).
 In that trace each new owner also repeats its merge (4.1 s), because the source became active during it and `CopyServer.isCursorValid` refused the last page.
 Accepting that page would count the source as lacking every row for good, which can keep a damaged owner from resuming. The scenario needs both savings, and more locks would exceed the bound again.
+
+**Open conditions.** All nodes restart while a shard grows from one owner to three, with megabytes of writes in flight and round trips of 600 ms. Nothing commits or settles for 35 s.

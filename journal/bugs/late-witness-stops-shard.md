@@ -17,3 +17,5 @@ Co-owners witness a start that their configuration does not name only if it has 
 **Not built.** A mark could carry the number of its start, and a store could trust its starts from that number on. That covers a rollback of one start, but not of two.
 
 **Tests.** `LateWitnessScenarioTest`. `resumesIfRollbackOfWholeStartIsWitnessedAfterRestart` is expected to fail.
+
+**Open conditions.** A node is rolled back to before a start in which it had [resumed](../../docs/protocol/restart.md#restart). It rejoins, and seconds later all owners restart. If the quorum then needs that node, the shard waits for another owner or a revival.

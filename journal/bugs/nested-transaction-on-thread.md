@@ -33,3 +33,5 @@ which takes no lock. With other clients of its process, that takes rivals in two
 **Tests.** `ConcurrentClientCallsTest`: `appliesTransactionThatFunctionStartsOnAnotherThreadOnce`,
 `stopsRerunsOfFunctionThatUsesSecondClientOnAnotherThread`, and `commitsIndependentTransactionWhileFunctionOfSameClientIsBlocked`,
 which the attempt broke. `rejectsTransactionThatFunctionStartsOnAnotherThread` is expected to fail.
+
+**Open conditions.** A Java function reads a key, and starts a transaction on that key from another thread. The inner transaction commits, and the function is refused. If the inner one uses a second client, it commits twice.

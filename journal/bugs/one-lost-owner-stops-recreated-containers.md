@@ -25,3 +25,5 @@ The hash has a new field, so an upgrade does not count as a move.
 
 **Tests.** `ClonedNodeScenarioTest.relocatedNodesThatMayBeClonesServeAfterAdvisedRevival`.
 `relocatedNodeResumesWithOneUnmovedOwner` is expected to fail.
+
+**Open conditions.** All nodes restart and one owner stays away. If a majority needs owners that have both a new address and another machine or block device, they might be clones. The shard waits for the missing owner, or for a revival.

@@ -39,3 +39,5 @@ file lacks its last line, or if a Java caller passes no `ExportSummary`.
 **Tests.** `ImportExpiryScenarioTest#importExpiresIdThatLocalClockOfEarlierReleaseDatedAfterIt` and
 `importExpiresIdThatFastNodesDatedBeforeExport`, and `ImportExportTest#expiresIdsUpToTimestampOfOwnExport`. The open case is
 `TransactionIdScenarioTest#importExpiresOwnOlderIdThatIsDatedAfterIt`.
+
+**Open conditions.** A revival loses the outcome of a transaction ID that is dated after the revival. An earlier release creates such IDs on a fast clock, and any recent ID is one if the clocks of both the new owner and the operator are slow. A retry then applies a second time, even after an import, if the import and its export precede the ID's date.

@@ -28,3 +28,5 @@ Runs of `regional` on 100 and 400 nodes were stopped unfinished.
 **Test.** `SettlementReportTest` runs a kill and a partition on 20 simulated nodes. No test shows the violations on 400 nodes.
 
 At 604dcfdf, one simulated `regional` on 400 nodes at `--scale 0.03` had no violation and left no lock. That is 7.5% of the load of the failed run.
+
+**Open conditions.** When a quarter of 400 nodes failed, an ID settled late: 1 of 311,359. The cause is not known.

@@ -48,3 +48,5 @@ The other cases are trade-offs: the floor that one execution needs lowers versio
    Giving every record the version floor + 1 would too, but `import --overwrite-older` could then not tell which set-aside records are newer, and those are the only copy of the lost commits.
 
 `secondRestoreOnSlowClockRaisesVersions` is the expected failure.
+
+**Open conditions.** A revival uses the clock to choose versions above the lost ones. Versions can fall if the clocks of both the new owner and the operator are wrong at one of two revivals. They can also fall if they were ahead of the clock, which happens after an import of such versions, or after a revival of records with very high versions (1 s for each million).

@@ -25,3 +25,5 @@ writes of both cases can be read and imported. A [lock break](../lost-breaks.md)
 
 **Tests.** `RevivalScenarioTest.revivalKeepsTransferWhole` and
 `majorityThatIsCutOffDoesNotCommitBesideRevivedShard`, both expected to fail.
+
+**Open conditions.** A transaction loses the writes or the outcome that only the lost owners had. The command lists the transactions that may be affected. A conflicting transaction, even an earlier one, can then commit on the same version. If the majority was only cut off, it keeps committing until it hears of the revival. The survivors cannot tell these cases from a harmless loss.

@@ -28,3 +28,5 @@ A member with only the right `read` has 1 s, because its longer locks [made writ
 
 **Tests.** In `SlowFunctionScenarioTest`, `functionCommitsAmongCredits` and `memberFunctionCommitsAmongCredits` failed without the fix, and the member's
 case of 3 s fails without its last part. `slowMemberFunctionCommitsAmongCreditsOnWideAreaNetwork` failed until early delegation.
+
+**Open conditions.** A function reads a key that gets a few updates a second, and then computes for over 10 s. It reruns until its timeout and is refused. The limit is 5 s for a member with partial rights, and 1 s for one that has only the right `read`.

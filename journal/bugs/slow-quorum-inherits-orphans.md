@@ -37,3 +37,5 @@ would limit its shards, or one message would have to abort many IDs. Neither was
 `resolvesIdsAndWritesLockedRecordsDuringBacklog` and `recoversAwaitedLockBeforeOlderLocks` cover the fix.
 The first requires all 40 writes to commit. Its seed has done so since overloaded owners [start no break](../lock-breaks.md#overload).
 That may be chance: before there were breaks, only 2 of 6 seeds did.
+
+**Open conditions.** An owner fails while thousands of IDs have no outcome, and the remaining quorum needs a node that is many times slower. The IDs that nobody asks for settle late, and some writes to their keys are refused.

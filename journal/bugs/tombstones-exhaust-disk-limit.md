@@ -9,3 +9,5 @@ shard could refuse a write that the others apply. That needs its own model.
 10% or more of tombstones warns, and names the remedies: a higher limit, more nodes, or a new network from an export without its null values.
 
 `StatusScenarioTest#acceptsWritesAfterAnyNumberOfDeletedKeys` is the expected failure.
+
+**Open conditions.** Each deleted key keeps about 45 bytes for ever, so an app that keeps creating and deleting unique keys fills a node. `quorate status` shows their share of the disk, and the remedy.

@@ -25,3 +25,5 @@ same case with a single callback. A browser also cannot tell a nested call from 
 **Tests.** In `client.test.ts`: "commits nothing if an unawaited read precedes awaited ones", "commits nothing after a
 nested transaction that it has not awaited", and, marked `todo`, "commits nothing if an unawaited callback outlasts its
 read and the function".
+
+**Open conditions.** A TypeScript function does not await a callback, which writes or throws after the commit was sent. The function's other writes commit.

@@ -13,3 +13,5 @@
 - The decision shard has changed its epoch since it granted the receipt.
 
 **Test.** `LostShardScenarioTest#servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost`, an expected failure.
+
+**Open conditions.** A shard loses its majority during a commit. If it stores the transaction's ID, or if the client or the learner vanishes too, the transaction's records in other shards stay locked until the shard returns. In the benchmark `regional`, up to 4% of the bookings on healthy shards fail.
