@@ -25,6 +25,10 @@ A submitted execution reruns only after these two observations, in this order:
 
 A commit with the call's tag is therefore that of its last execution. The rule adds a read, and changes no vote, so it was not modelled.
 
+A search for other reruns found two over UDP, in the simulator. A failed validation of a refusal reran a member's function although a silent delegate had its request,
+and such a failure proves no change. A second delegate now submits the request again, and the member aborts the ID as a `CONFLICT`.
+`EarlyDelegationScenarioTest#failedValidationDoesNotRerunFunctionWhoseRequestIsUnanswered` has both cases.
+
 The TypeScript client takes a new ID for each execution, after the final refusal of the previous one.
 
 `ClientContractTest` runs one set of cases on the UDP, HTTP and fallback clients, and `contract.test.ts` repeats them in TypeScript.

@@ -4,7 +4,7 @@ A model-run tester found these on real processes. `GatewayFaultTest` and `Deploy
 
 | Fault | Cause | Fix |
 |---|---|---|
-| A gateway that was paused for 70 s committed a request whose call had ended, over a later write | `timeout_ms` starts when the gateway reads it | `deadline_ms` on the gateway's clock. A phone's clock may be wrong, so every answer reports that clock. A first request on a fast clock, or a caller that omits the parameter, can still start late |
+| A gateway that was paused for 70 s committed a request whose call had ended, over a later write | `timeout_ms` starts when the gateway reads it | `deadline_ms` on the gateway's clock. A phone's clock may be wrong, so every answer reports that clock. See also [the later fix](late-http-commit.md) |
 | After a change of address, every call failed for over 14 minutes | A cancelled stream keeps its HTTP/2 connection | Pings |
 | A call waited 60 s for a hung gateway after the other had failed once | The next copy went to the hung one again | At most one copy for each gateway |
 | A watch stayed on a gateway that reached no node | Only the end of a stream moved it | The state `disconnected` moves it too. The TypeScript client's change has no test |

@@ -117,7 +117,7 @@ export class Http {
   readonly #fetch: typeof fetch;
   #gatewayIndex = 0;
   /** The clock of the gateway that answered last, minus the local one. */
-  #clockOffsetMs = 0;
+  #clockOffsetMs?: number;
 
   constructor(options: ClientOptions) {
     this.#baseUrls = [options.url].flat().map(parseBaseUrl);
@@ -137,9 +137,13 @@ export class Http {
 
   /** Sends one request. A transaction's outcome is a result, whatever its status code. */
   async fetchJson<T>(request: HttpRequest, deadline: number): Promise<T> {
+    if (request.method === "PUT" && this.#clockOffsetMs === undefined) {
+      // A deadline by a fast local clock would let a delayed request commit long after its call.
+      await this.fetchJson(addTimeout({ method: "GET", target: "time" }, deadline), deadline);
+    }
     const remainingMs = Math.max(Math.ceil(deadline - performance.now()), 0);
     const signal = AbortSignal.timeout(remainingMs + RESPONSE_GRACE_MS);
-    const deadlineMs = Date.now() + this.#clockOffsetMs + remainingMs;
+    const deadlineMs = Date.now() + (this.#clockOffsetMs ?? 0) + remainingMs;
     const sent =
       request.method === "PUT" ? addParameter(request, `deadline_ms=${deadlineMs}`) : request;
     return this.#sendRequest(sent, signal, async (response) => parseJson(await response.text()));
@@ -163,8 +167,10 @@ export class Http {
   ): Promise<T> {
     const send = this.#fetch;
     const index = this.#gatewayIndex;
+    // A redirect to another origin drops the invite, and that gateway may grant its own access.
+    const common = { signal, headers: this.#headers, redirect: "manual" } as const;
     const fetchTarget = (path: string, options: RequestInit) =>
-      send(new URL(path, this.#baseUrls[index]), { ...options, signal, headers: this.#headers });
+      send(new URL(path, this.#baseUrls[index]), { ...options, ...common });
     try {
       const response = await fetchTarget(target, init);
       const clockMs = Number.parseInt(response.headers.get("Quorate-Clock-Ms") ?? "", 10);
@@ -186,6 +192,10 @@ async function readFailure<T>(
   fetchInvite: () => Promise<Response>,
 ): Promise<T> {
   const text = await response.text();
+  if (response.type === "opaqueredirect" || Math.trunc(response.status / 100) === 3) {
+    const message = `${response.url} answered with a redirect; url must name the gateway itself`;
+    throw new GatewayError(response.status, "http", message);
+  }
   // A proxy's error page is not JSON.
   const isJson = /^application\/json\s*(;|$)/i.test(response.headers.get("Content-Type") ?? "");
   const json = isJson ? JSON.parse(text) : {};

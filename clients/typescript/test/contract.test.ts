@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
+import { createServer } from "node:http";
 import { after, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { QuorateClient, type Transaction } from "../src/index.js";
-import { TestNetwork } from "./network.js";
+import { allocatePort, TestNetwork } from "./network.js";
 
 /** Returns a fetch that discards the response to a commit, and then passes it to `onRepeat`. */
 function repeatCommits(onRepeat: typeof fetch): typeof fetch {
@@ -88,6 +89,44 @@ describe("the contract of every client", { timeout: 300_000 }, () => {
       ada.commit(await ben.createTransactionId(), { put: { "calendar/saw": "ada" } }),
       { code: "forbidden" },
     );
+  });
+
+  test("starts no commit after its call has ended, although its clock is fast", async (context) => {
+    const id = await network.createClient().createTransactionId();
+    const delayedRequests: (() => Promise<Response>)[] = [];
+    const client = network.createClient({
+      timeoutMs: 3_000,
+      fetch: async (url, init) => {
+        if (init?.method !== "PUT") {
+          return fetch(url, init);
+        }
+        delayedRequests.push(() => fetch(url, { ...init, signal: null }));
+        throw new TypeError("fetch failed");
+      },
+    });
+    const readClock = Date.now;
+    context.mock.method(Date, "now", () => readClock() + 600_000);
+    assert.equal((await client.commit(id, { put: { late: "ada" } })).outcome, "unknown");
+    await setTimeout(100);
+
+    await delayedRequests[0]?.();
+
+    assert.equal(await readValue("late"), null);
+  });
+
+  test("follows no redirect, which would drop its credential", async (context) => {
+    const paths: unknown[] = [];
+    const server = createServer((request, response) => {
+      paths.push(request.url);
+      response.writeHead(307, { Location: "/moved" }).end();
+    });
+    const port = allocatePort();
+    await once(server.listen(port, "127.0.0.1"), "listening");
+    context.after(() => server.close());
+    const client = network.createClient({ url: `http://127.0.0.1:${port}`, timeoutMs: 5_000 });
+
+    await assert.rejects(client.getNetworkTime(), /redirect/);
+    assert.ok(!paths.includes("/moved"));
   });
 
   const declineBooking = (transaction: Transaction) => transaction.decline("taken");

@@ -189,8 +189,7 @@ final class ApiEndpoints {
     TransactionId id = parseId(exchange);
     exchange.parseQuery(TIMEOUT, FUNCTION, DEADLINE, ALLOW_EMPTY, CALL_TAG);
     TransactionRequest request = readTransaction(exchange);
-    QuorateClient timedClient = applyTimeout(exchange, client);
-    checkDeadline(exchange);
+    QuorateClient timedClient = applyDeadline(exchange, applyTimeout(exchange, client));
     commitRequest(exchange, timedClient, id, request, new TimingRecorder());
   }
 
@@ -318,10 +317,10 @@ final class ApiEndpoints {
   }
 
   /** A request may wait in a proxy or a paused gateway until long after its call has ended. */
-  private static void checkDeadline(Exchange exchange) {
+  private static QuorateClient applyDeadline(Exchange exchange, QuorateClient client) {
     String text = exchange.findParameter(DEADLINE);
     if (text == null) {
-      return;
+      return client;
     }
     Long deadlineMillis = Longs.tryParse(text);
     if (deadlineMillis == null) {
@@ -329,16 +328,16 @@ final class ApiEndpoints {
           "%s must be an integer, got \"%s\"".formatted(DEADLINE, text));
     }
     long excessMillis = LongMath.saturatedSubtract(System.currentTimeMillis(), deadlineMillis);
-    if (excessMillis > 0) {
+    if (excessMillis >= 0) {
       throw new HttpError(
           Code.REQUEST_TIMEOUT,
           "%s passed %s ms ago by the gateway's clock".formatted(DEADLINE, excessMillis));
     }
+    return client.withTimeout(
+        Duration.ofMillis(-Math.max(excessMillis, -client.getTimeout().toMillis())));
   }
 
-  /** Also reports the clock by which callers compute their deadlines. */
   private static QuorateClient applyTimeout(Exchange exchange, QuorateClient client) {
-    exchange.setHeader("Quorate-Clock-Ms", Long.toString(System.currentTimeMillis()));
     Long millis = findNumber(exchange, TIMEOUT, MAX_TIMEOUT_MILLIS);
     return millis == null ? client : client.withTimeout(Duration.ofMillis(millis));
   }

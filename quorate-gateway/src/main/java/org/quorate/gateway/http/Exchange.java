@@ -174,6 +174,8 @@ public final class Exchange {
   public void sendResponse(int status, String contentType, ContentWriter body) throws IOException {
     response.setStatus(status);
     setHeader("Content-Type", contentType);
+    // Callers compute their deadlines by it, so it must not predate a wait for the network.
+    setHeader("Quorate-Clock-Ms", Long.toString(System.currentTimeMillis()));
     deadlines.startDeadline(request.getConnectionMetaData().getConnection());
     ChunkedOutput output = new ChunkedOutput();
     body.writeContent(output);

@@ -11,6 +11,7 @@ import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.IOException;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -59,6 +60,8 @@ final class Gateways {
   /** The clock of the gateway that answered last, minus the local one. */
   private volatile long clockOffsetMillis;
 
+  private volatile boolean hasClock;
+
   /** Describes the latest transient error response since the latest answer. */
   private volatile @Nullable String latestError;
 
@@ -89,6 +92,8 @@ final class Gateways {
                                     ? ConnectionSpec.MODERN_TLS
                                     : ConnectionSpec.CLEARTEXT))
                     .asList())
+            .proxySelector(new TlsProxySelector(ProxySelector.getDefault()))
+            .socketFactory(new DirectSocketFactory())
             .addNetworkInterceptor(GatewayCall::countTransmission)
             .pingInterval(PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
             .followRedirects(false)
@@ -153,7 +158,13 @@ final class Gateways {
     Long clockMillis = Longs.tryParse(String.valueOf(response.header("Quorate-Clock-Ms")));
     if (clockMillis != null) {
       clockOffsetMillis = clockMillis - System.currentTimeMillis();
+      hasClock = true;
     }
+  }
+
+  /** Returns whether a gateway has reported its clock. */
+  boolean hasClock() {
+    return hasClock;
   }
 
   long getClockMillis() {

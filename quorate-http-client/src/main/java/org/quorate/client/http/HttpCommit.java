@@ -7,6 +7,7 @@ import org.quorate.api.CredentialException;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.client.CallDeadline;
 import org.quorate.client.RepeatedCalls;
 import org.quorate.client.TimingRecorder;
 import org.slf4j.Logger;
@@ -48,6 +49,7 @@ final class HttpCommit {
   @Nullable TransactionResult sendRequest(
       TransactionRequest request, boolean isFromFunction, long timeoutMillis) {
     timings.startGatewayCommit();
+    CallDeadline deadline = new CallDeadline(timeoutMillis);
     String target =
         "transactions/"
             + id
@@ -64,7 +66,10 @@ final class HttpCommit {
                     : Optional.of(ApiJson.decodeResult(answer, id)));
     Optional<Optional<TransactionResult>> answer;
     try {
-      answer = call.tryFetchAnswer(timeoutMillis);
+      if (!fetchClock(timeoutMillis)) {
+        return new TransactionResult.Unknown(id);
+      }
+      answer = call.tryFetchAnswer(deadline.getRemainingMillis());
     } catch (RuntimeException rejection) {
       // A proxy may have repeated the request, and a credential can end between the copies.
       if (!call.isRepeated() && !(rejection instanceof CredentialException)) {
@@ -81,6 +86,23 @@ final class HttpCommit {
       watches.observeCommit(committed.byEarlierCall() ? null : request);
     }
     return result;
+  }
+
+  /**
+   * Returns whether a gateway has answered, now or before. A deadline by a fast local clock would
+   * let a delayed request commit long after its call has ended.
+   */
+  private boolean fetchClock(long timeoutMillis) {
+    if (gateways.hasClock()) {
+      return true;
+    }
+    GatewayCall<JsonObject> call =
+        new GatewayCall<>(gateways, new GatewayRequest("GET", "time"), answer -> answer);
+    boolean isAnswered = call.tryFetchAnswer(timeoutMillis).isPresent();
+    if (!isAnswered) {
+      LOGGER.warn("Transaction {} was not sent: {}", id, call.getProblem());
+    }
+    return isAnswered;
   }
 
   /** Ends a function's call without a request. Returns {@code refusal} once the ID is aborted. */

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -54,14 +56,15 @@ class GatewayFaultTest extends NetworkTest {
 
   @Test
   void deadlineFollowsClockOfGateway() throws Exception {
-    List<String> queries = new CopyOnWriteArrayList<>();
+    CompletableFuture<String> firstQuery = new CompletableFuture<>();
     URI gateway =
         network.startMock(
             exchange -> {
-              queries.add(exchange.getRequestURI().getQuery());
+              if (exchange.getRequestMethod().equals("PUT")) {
+                firstQuery.complete(exchange.getRequestURI().getQuery());
+              }
               exchange.getResponseHeaders().set("Quorate-Clock-Ms", "9000000000000");
-              TestNetwork.sendJson(
-                  exchange, 408, "{\"error\":\"request_timeout\",\"message\":\"late\"}");
+              TestNetwork.sendJson(exchange, 200, "{\"time_ms\":7}");
             });
 
     var unused =
@@ -69,9 +72,32 @@ class GatewayFaultTest extends NetworkTest {
             .connectHttp(network.invite, gateway)
             .commitAsync(network.operator.createPortableTransactionId(), APPEND);
 
-    // OkHttp repeats the first request once by itself.
-    TestNetwork.waitUntil(() -> queries.size() > 2);
-    assertThat(queries.get(2)).contains("deadline_ms=90000000");
+    assertThat(firstQuery.get()).contains("deadline_ms=90000000");
+  }
+
+  /** A commit that starts just before its deadline, and then waits for the nodes. */
+  @Test
+  void deadlineShortensTimeoutOfGateway() throws Exception {
+    long deadlineMillis = System.currentTimeMillis() + 3_000;
+    String target =
+        "/v1/transactions/%s?allow_empty=true&timeout_ms=60000&deadline_ms=%s"
+            .formatted(network.operator.createPortableTransactionId(), deadlineMillis);
+    HttpRequest request =
+        HttpRequest.newBuilder(network.gateway.resolve(target))
+            .header("Content-Type", "application/json")
+            .PUT(HttpRequest.BodyPublishers.ofString("{}"))
+            .build();
+    network.relay.setBlocked(true);
+    CompletableFuture<HttpResponse<String>> response =
+        HttpClient.newHttpClient().sendAsync(request, HttpResponse.BodyHandlers.ofString());
+
+    Thread.sleep(6_000);
+    network.relay.setBlocked(false);
+
+    assertThat(response.get().statusCode()).isIn(408, 504);
+    assertThat(response.get().headers().firstValueAsLong("Quorate-Clock-Ms").orElseThrow())
+        .as("the clock at the end of the request")
+        .isGreaterThan(deadlineMillis - 1_000);
   }
 
   @Test

@@ -313,6 +313,10 @@ final class BodyExecution implements TransactionContext {
         || (attempts.getReadMode() == ReadMode.DELEGATED && delegation.hasSentStep());
   }
 
+  boolean hasRequest() {
+    return commit != null;
+  }
+
   Map<ByteString, Record> getReadRecords() {
     return readRecords;
   }

@@ -152,9 +152,12 @@ public final class DelegatedCall implements TransactionBody {
 
   @Override
   public void execute(TransactionContext started) {
+    // A request without earlier reads may be open at another delegate too. A failed validation does
+    // not prove that it is stale, so it is submitted again.
+    boolean hadReads = execution != null && !execution.getReadRecords().isEmpty();
     execution = (BodyExecution) started;
     hasValidatedReads = false;
-    if (phase == Phase.SUBMITTED && !step.getReadKeys().isEmpty()) {
+    if (phase == Phase.SUBMITTED && hadReads) {
       reportStaleRead(step.getReadKeys().get(0));
     } else if (phase != Phase.ANSWERED) {
       runStep();

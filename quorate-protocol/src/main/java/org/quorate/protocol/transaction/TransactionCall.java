@@ -559,6 +559,9 @@ final class TransactionCall implements Attempt.Listener {
     attempts.releaseAttempt(/* isDeclined= */ false);
     if (isRetryDeadlineExceeded) {
       refuseAfterTimeout();
+    } else if (delegation.hasUnansweredRequest() && requireNonNull(execution).hasRequest()) {
+      // The reads may still be current, so a silent delegate could commit them during a rerun.
+      refuseCall(RefusalReason.CONFLICT, "a record that the function has read may have changed");
     } else {
       attempts.getRenewal().restartInterval();
       executeBody();

@@ -211,6 +211,37 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
     verifyChanges(BOOKED);
   }
 
+  /**
+   * The first delegate leaves the request unanswered. The second one refuses it, and a rival's lock
+   * that never commits fails a validation of that refusal.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedValidationDoesNotRerunFunctionWhoseRequestIsUnanswered(boolean isAtMember) {
+    ada = cluster.addClient(createMember("ada", "read:ban/*", "read,debit,credit:deposit/*"));
+    // A delegate locks the keys of the updates, and validates them before it refuses the request.
+    Call call = isAtMember ? startFunction(BAN, DEPOSIT) : startFunction(DEPOSIT, OTHER_DEPOSIT);
+    List<Envelope> steps = watchMessages(matchStep(isAtMember ? Kind.DECLINE : Kind.COMMIT));
+    MessageRule validations =
+        holdMessages(
+            sent -> !steps.isEmpty() && sent.message().getReadRequest().getLatestTimestampsOnly());
+    dropMessages(Messages.matchSenders(ada).and(Messages.matchRecipients(delegate)));
+    commitExecution(0, createPayment(60, 60).build());
+    awaitMatches(validations, 1);
+
+    SimulatedClient rival = addClient();
+    MessageRule proposals = dropMessages(Messages.matchSenders(rival).and(Messages.BALLOT_ZERO));
+    startCommit(rival, TransactionRequest.newBuilder().put(DEPOSIT, "0").build());
+    awaitMatches(proposals, 1);
+    cluster.runFor(SHORT_WAIT);
+    rival.crash();
+    validations.release();
+
+    assertRefused(call, isAtMember ? RefusalReason.CONFLICT : RefusalReason.FORBIDDEN);
+    assertThat(executions).hasSize(1);
+    verifyChanges(Map.of());
+  }
+
   /** The function gets its own snapshot, so its request joins an attempt that no owner knows. */
   @ParameterizedTest
   @ValueSource(ints = {30, 600})

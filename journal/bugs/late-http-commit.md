@@ -1,0 +1,17 @@
+# A delayed request could commit long after its call had ended
+
+**Found by** a model-run tester, who paused a gateway; see [the first fix](http-client-failover.md). Two remaining cases were reproduced in tests with a real gateway.
+
+**How it showed.** A new client whose clock was 10 minutes fast reported `unknown`, and its held request committed afterwards. A request with 3 s left until its `deadline_ms`
+waited for the nodes, and committed 3 s after that deadline.
+
+**Cause.** A client computed its first deadline by its own clock. The gateway checked the deadline once, and then ran for the whole `timeout_ms`.
+
+**Fix.** A client that has had no answer yet reads `/v1/time` before its first commit. The deadline also ends the gateway's timeout.
+An answer reports the clock at its end, or a slow one would shorten the next timeout.
+
+**Cost.** One round trip, for a client whose first request is a commit.
+
+**Test.** `GatewayFaultTest#deadlineFollowsClockOfGateway` and `#deadlineShortensTimeoutOfGateway`, and `contract.test.ts`.
+
+**Left.** A gateway cannot date a request without `deadline_ms`. A deadline is late by as much as its gateway's clock is behind that of the gateway that answered last.

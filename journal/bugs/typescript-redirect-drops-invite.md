@@ -1,0 +1,13 @@
+# A redirect dropped the invite of a TypeScript client
+
+**Found by** an independent, model-run test, once.
+
+**How it showed.** After a redirect to a gateway with no token, a member wrote a forbidden key.
+
+**Cause.** `fetch` follows a redirect, and removes `Authorization` if the origin changes. The gateway then served the request with its own access.
+
+**Fix.** The client follows no redirect, like the Java client, and its error says so.
+
+**Cost.** `url` must name the gateway's final address.
+
+**Test.** `contract.test.ts`
