@@ -32,7 +32,7 @@ includes its connection, and is compared with the loaded items. Bytes are UDP pa
 
 The two rows of 5,000 ran at the same time. Without the prefetch 2 of them exceeded 10 s, as had 2 of 26 earlier ones. A page has about 170 datagrams, so nearly
 every page waits for a lost one. From the second page on, the client therefore starts the next download as soon as one owner has named the page's end. That holds
-one more page in memory, and wastes it if the caller stops. The higher byte counts have one or two pages from a second source; a third would exceed 2.2 MB.
+one more page in memory, and wastes it if the caller stops. It was later [removed](bugs/prefetched-pages-exhaust-gateway-heap.md). The higher byte counts have one or two pages from a second source; a third would exceed 2.2 MB.
 
 ## The layout
 

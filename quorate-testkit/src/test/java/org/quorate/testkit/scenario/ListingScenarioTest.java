@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.Permission;
 import org.quorate.api.Principal;
@@ -31,7 +30,6 @@ import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Partitions;
 import org.quorate.protocol.wire.ListRequest;
 import org.quorate.protocol.wire.Message;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.DishonestClient;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.ShardMap;
@@ -198,7 +196,7 @@ class ListingScenarioTest extends Scenario {
   }
 
   @Test
-  void pageHasCommitAfterItsPrefetch() {
+  void pageHasCommitAfterPreviousPage() {
     startCluster(3);
     writeItems(3, "free");
     SimulatedClient reader = addClient();
@@ -206,30 +204,24 @@ class ListingScenarioTest extends Scenario {
     cursor = readPage(reader, new PageRequest(PARTITION, 1, cursor)).cursor();
     runSeconds(1);
     writeItems(3, "lent");
-    List<Envelope> downloads = watchMessages(DOWNLOAD);
 
     assertThat(readPage(reader, new PageRequest(PARTITION, 1, cursor)).records().values())
         .containsExactly(createValue(2, "lent"));
-    assertThat(downloads).isEmpty();
   }
 
-  /** A gateway has a client for each caller, and no budget for their prefetched pages. */
+  /** A gateway has a client for each caller, and a budget only for the pages that they ask for. */
   @Test
-  @ExpectedToFail(
-      value = "prefetched-pages-exhaust-gateway-heap",
-      withExceptions = KnownBugError.class)
-  void idleClientReleasesPrefetchedPage() {
+  void downloadsOnlyRequestedPages() {
     startCluster(3);
     writeItems(3, "free");
     SimulatedClient reader = addClient();
-    String cursor = readPage(reader, new PageRequest(PARTITION, 1, null)).cursor();
-    cursor = readPage(reader, new PageRequest(PARTITION, 1, cursor)).cursor();
-    runSeconds(600);
     List<Envelope> downloads = watchMessages(DOWNLOAD);
 
-    assertThat(readPage(reader, new PageRequest(PARTITION, 1, cursor)).records().values())
-        .containsExactly(createValue(1, "free"));
-    KnownBugError.throwIf(downloads.isEmpty());
+    String cursor = readPage(reader, new PageRequest(PARTITION, 1, null)).cursor();
+    readPage(reader, new PageRequest(PARTITION, 1, cursor));
+    runSeconds(10);
+
+    assertThat(downloads).hasSize(2);
   }
 
   @Test

@@ -31,16 +31,18 @@ final class PageDownload {
 
   private final PeerContext context;
   private final PageRequest request;
+  private final Consumer<Peer> listener;
 
   private final Set<Peer> spareSources = new LinkedHashSet<>();
   private final Map<Peer, Timer> callsBySource = new LinkedHashMap<>();
   private Timer hedgeTimer = Timer.NONE;
   private boolean needsSource = true;
   private boolean isAdmitted;
-  private @Nullable Consumer<Peer> listener;
   private @Nullable ListReply values;
 
-  PageDownload(PeerContext context, PageRequest request) {
+  /** Creates a download whose {@code listener} gets the source once the page has arrived. */
+  PageDownload(PeerContext context, PageRequest request, Consumer<Peer> listener) {
+    this.listener = listener;
     this.context = context;
     this.request = request;
   }
@@ -52,11 +54,6 @@ final class PageDownload {
   /** Returns the page, or null until it has arrived. */
   @Nullable ListReply getValues() {
     return values;
-  }
-
-  /** Makes {@code listener} get the source if the page arrives from now on. */
-  void setListener(Consumer<Peer> listener) {
-    this.listener = listener;
   }
 
   /** Asks {@code owner} now if no other source is in time, and otherwise keeps it as a spare. */
@@ -127,9 +124,7 @@ final class PageDownload {
     if (reply != null && reply.hasListReply()) {
       cancel();
       values = reply.getListReply();
-      if (listener != null) {
-        listener.accept(source);
-      }
+      listener.accept(source);
       return;
     }
     if (reply != null && reply.hasOverloaded()) {
@@ -141,8 +136,7 @@ final class PageDownload {
     } else if (reply != null) {
       reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
     }
-    // A prefetch that no read has taken ends with its source.
-    if (listener != null && (reply == null || getEpoch() != epoch)) {
+    if (reply == null || getEpoch() != epoch) {
       spareSources.addAll(context.routes().findOwners(request.getStart()));
       spareSources.removeAll(callsBySource.keySet());
     }

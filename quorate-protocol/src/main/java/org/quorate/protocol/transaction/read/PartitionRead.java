@@ -42,7 +42,6 @@ public final class PartitionRead {
   private @Nullable Round round;
   private @Nullable SnapshotRead keyRead;
   private ListRequest.Detail detail = ListRequest.Detail.DIGEST;
-  private boolean hasPrefetched;
   private int roundCount;
   private int overtakenRoundCount;
 
@@ -59,7 +58,7 @@ public final class PartitionRead {
     this.callback = callback;
     this.sources = sources;
     admission.setPageLimit(request.limit());
-    download = sources.takeDownload(request);
+    download = new PageDownload(context, request, this::handleValues);
   }
 
   /** Starts the read once it is admitted. */
@@ -68,7 +67,6 @@ public final class PartitionRead {
         ImmutableList.of(request.getStart()),
         () -> {
           startRound(/* minTimestamp= */ 0);
-          download.setListener(this::handleValues);
           sources.offerSource(download);
         });
   }
@@ -95,15 +93,6 @@ public final class PartitionRead {
   private void handleValues(Peer sender) {
     sources.setSource(sender);
     requireNonNull(round).mergeIfComplete();
-  }
-
-  /** A caller that has passed a cursor is likely to pass the next one too. */
-  private void prefetchNextPage(ByteString start) {
-    if (request.cursor() != null && !start.isEmpty() && !hasPrefetched) {
-      hasPrefetched = true;
-      sources.prefetchPage(
-          new PageRequest(request.partition(), request.limit(), PageRequest.formatCursor(start)));
-    }
   }
 
   private void finish(@Nullable RecordPage page) {
@@ -149,7 +138,6 @@ public final class PartitionRead {
       latestTimestamp = Math.max(latestTimestamp, reply.getLatestTimestamp());
       if (reply.getLatestTimestamp() == 0) {
         digestsByOwner.put(sender, reply.getDigest());
-        prefetchNextPage(reply.getEnd());
       }
       if (target.getTally().hasQuorum(unused -> true)) {
         download.markAdmitted();
