@@ -10,6 +10,6 @@
 70 s after the sum of its two timeouts. A queue for the whole log was rejected, because a crash would lose its last
 lines.
 
-**Cost.** The message may be lost. A thread that logs while the pipe is full still waits for its reader.
+**Cost.** The message may be lost. Threads that log were [a separate bug](full-log-pipe-blocks-threads.md).
 
 **Test.** `ClusterEndToEndTest.serverExitsOnSigtermWhileItsStandardErrorIsFull`.

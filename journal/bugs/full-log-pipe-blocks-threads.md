@@ -1,11 +1,14 @@
 # A full log pipe blocks every thread that logs
 
-**Open.** Found by a model-run reading of the docs and the journal.
+**Fixed.** Found by a model-run reading of the docs and the journal.
 
-**How it showed.** While nobody reads standard error, each thread that logs waits, also a node's event loop.
+**How it showed.** While nobody read standard error, each thread that logged waited, also a node's event loop.
 
-**Cause.** The handler in `Logs` writes on the caller's thread. A queue was [rejected](blocked-standard-error-ignores-sigterm.md), because a crash would lose its last lines.
+**Cause.** The handler in `Logs` wrote on the caller's thread. A queue was [rejected](blocked-standard-error-ignores-sigterm.md), because a crash would lose its last lines.
 
-**Fix to try.** Write on one thread, and let the caller wait for a bounded time before it drops the line.
+**Fix.** One thread writes. A caller still waits for its line, but for at most 1 s, and after such a timeout nobody waits until the queue is empty.
+The queue holds 256 records, and a later line says how many were dropped.
 
-**Test.** `LogsTest#threadThatLogsDoesNotWriteToStandardError` is expected to fail. It shows which thread writes, and fills no pipe.
+**Cost.** A full pipe loses records, and stalls one caller for 1 s. Each record takes a switch of threads; not measured.
+
+**Test.** `LogsTest.threadThatLogsContinuesWhileStandardErrorIsFull`.

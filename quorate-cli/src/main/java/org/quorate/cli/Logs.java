@@ -1,11 +1,8 @@
 package org.quorate.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
 import java.util.logging.Handler;
 import java.util.logging.Level;
-import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 
 /** Sends the process's log to standard error. SLF4J is bound to java.util.logging. */
@@ -35,28 +32,5 @@ final class Logs {
   /** Drops the records of nodes in this process below {@code level}. */
   static void setNodeLevel(Level level) {
     NODE_LOGGER.setLevel(level);
-  }
-
-  /** Unlike ConsoleHandler, it writes UTF-8 in every locale, and each record in one write. */
-  private static final class StandardErrorHandler extends Handler {
-    private final LogFormat format;
-
-    StandardErrorHandler(LogFormat format) {
-      this.format = format;
-    }
-
-    @Override
-    public void publish(LogRecord record) {
-      System.err.writeBytes((format.formatRecord(record) + "\n").getBytes(UTF_8));
-      flush();
-    }
-
-    @Override
-    public void flush() {
-      System.err.flush();
-    }
-
-    @Override
-    public void close() {}
   }
 }

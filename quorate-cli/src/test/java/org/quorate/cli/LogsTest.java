@@ -3,6 +3,7 @@ package org.quorate.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,18 +12,21 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.logging.Handler;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.gateway.http.Router;
 import org.quorate.gateway.http.WebServer;
-import org.quorate.testing.KnownBugError;
 
 class LogsTest {
   @ParameterizedTest
@@ -53,34 +57,37 @@ class LogsTest {
     }
   }
 
-  /** A write to a full pipe blocks the thread that makes it. */
   @Test
-  @ExpectedToFail(value = "full-log-pipe-blocks-threads", withExceptions = KnownBugError.class)
-  void threadThatLogsDoesNotWriteToStandardError() {
-    Set<Thread> writers = ConcurrentHashMap.newKeySet();
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void threadThatLogsContinuesWhileStandardErrorIsFull() throws InterruptedException {
+    CountDownLatch readerStarted = new CountDownLatch(1);
+    Thread caller = Thread.currentThread();
+    BlockingQueue<String> lines = new LinkedBlockingQueue<>();
     PrintStream standardError = System.err;
     System.setErr(
-        new PrintStream(
-            new OutputStream() {
-              @Override
-              public void write(int value) {
-                writers.add(Thread.currentThread());
-              }
-
-              @Override
-              public void write(byte[] bytes, int offset, int length) {
-                writers.add(Thread.currentThread());
-              }
-            },
-            false,
-            UTF_8));
+        new PrintStream(OutputStream.nullOutputStream()) {
+          @Override
+          public void writeBytes(byte[] bytes) {
+            assertThat(Thread.currentThread()).as("the thread that blocks").isNotSameAs(caller);
+            Uninterruptibles.awaitUninterruptibly(readerStarted);
+            lines.add(new String(bytes, UTF_8));
+          }
+        });
     try {
-      Logs.setFormat(LogFormat.TEXT);
-      Logger.getLogger("org.quorate.cli").warning("a warning");
+      Handler handler = new StandardErrorHandler(LogFormat.TEXT);
+      for (int index = 0; index < 1_000; index++) {
+        LogRecord record = new LogRecord(Level.WARNING, "line " + index);
+        record.setLoggerName("test");
+        handler.publish(record);
+      }
+      readerStarted.countDown();
+
+      for (int index = 0; index <= 256; index++) {
+        assertThat(lines.take()).endsWith("line " + index + "\n");
+      }
+      assertThat(lines.take()).contains("Dropped 743 log records");
     } finally {
       System.setErr(standardError);
     }
-
-    KnownBugError.throwIf(writers.contains(Thread.currentThread()));
   }
 }
