@@ -1,11 +1,13 @@
-# The backoff of restarts delays a resumption beyond 30 s
+# The backoff between restarts exceeded the bound on resuming
 
-**Open.** Found by an independent, model-run test.
+**Found by** an independent, model-run test. **Fixed.**
 
-**How it showed.** Every read of `rows.db` fails for 53 s on three nodes. In 2 of 3 runs, the first commit came 33 to 34 s after the fault's end.
+**How it showed.** Every read of `rows.db` failed on three nodes for 53 s. The first commit came 33 to 34 s after the fault's end, where 30 s are promised.
 
-**Cause.** `NodeSupervisor` waits up to 30 s between starts, and the resumption takes 3.5 s more.
+**Cause.** The supervisor waited up to 30 s between starts, and the resumption then took 3.5 s more.
 
-**Fix to try.** Limit that backoff to 15 s.
+**Fix.** The backoff ends at 10 s, which leaves room for the longest wait of a resumption, 14 s.
 
-**Test.** None. The supervisor waits in real time, and the simulator has none.
+**Cost.** A node whose store keeps failing opens it three times as often.
+
+**Test.** `NodeSupervisorTest.backoffLeavesTimeToResumeAfterFaultOfAnyLength` checks the arithmetic. Only the tester's script has the fault.

@@ -47,8 +47,11 @@ final class NodeSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeSupervisor.class);
   private static final long MIN_BACKOFF_MILLIS = 100;
 
-  /** An incarnation that runs this long also resets the backoff. */
-  private static final long MAX_BACKOFF_MILLIS = 30_000;
+  /**
+   * With the wait of a resumption, this is within the 30 s after a fault in which commits resume.
+   * An incarnation that runs this long also resets the backoff.
+   */
+  private static final long MAX_BACKOFF_MILLIS = 10_000;
 
   private static final long DAMAGED_DATA_CHECK_MILLIS = 2_000;
 
@@ -100,6 +103,10 @@ final class NodeSupervisor {
     this.config = config;
     this.invite = invite;
     incarnation = startIncarnation();
+  }
+
+  static long computeNextBackoffMillis(long backoffMillis) {
+    return Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
   }
 
   void startSupervising() {
@@ -278,7 +285,7 @@ final class NodeSupervisor {
           var unusedWakeUp =
               Uninterruptibles.tryAcquireUninterruptibly(
                   wakeUps, backoffMillis, TimeUnit.MILLISECONDS);
-          backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+          backoffMillis = computeNextBackoffMillis(backoffMillis);
           failure = servePause();
           restartCount.addAndGet(failure == null ? 1 : 0);
         }
