@@ -8,4 +8,4 @@
 
 **Fix to try.** Take the lost epoch from the ancestors' routes too.
 
-**Test.** None. No scenario reproduces it yet.
+**Test.** None. In the simulator the revival succeeded, both on three machines with 4 nodes each and on 20 nodes beside a client with the route of the root shard.
