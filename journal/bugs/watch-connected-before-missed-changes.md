@@ -12,3 +12,5 @@ A search for the same mistake found two more: `Watch.getState` did not wait for 
 **Cost.** One read and one more subscription for each watch and outage, which the owners do not pace. Not measured.
 
 **Test.** `WatchScenarioTest#deliversMissedCommitWhoseNoticeIsQueuedBeforeReconnection`, `ClientContractTest#watchIsConnectedOnlyAfterMissedChange` and `contract.test.ts`.
+
+**Lead.** By the code, a gateway's read of large values that spans a whole outage could still be followed by `connected` before the next read. It was not reproduced.

@@ -44,6 +44,12 @@ interface PendingRead {
   readonly deliver: () => void;
 }
 
+/** A read may reject while the function awaits an earlier one, which must not end the process. */
+function markHandled<T>(read: Promise<T>): Promise<T> {
+  read.catch(() => {});
+  return read;
+}
+
 function copyValue(value: Value): Value {
   return value instanceof Uint8Array ? new Uint8Array(value) : value;
 }
@@ -93,11 +99,15 @@ export class Execution implements Transaction {
     this.#checkAwaited();
   }
 
-  async get(key: string): Promise<VersionedValue> {
-    return (await this.getAll(key))[0];
+  get(key: string): Promise<VersionedValue> {
+    return markHandled(this.#readRecords([key] as const).then(([record]) => record));
   }
 
-  async getAll<const Keys extends readonly string[]>(...keys: Keys) {
+  getAll<const Keys extends readonly string[]>(...keys: Keys) {
+    return markHandled(this.#readRecords(keys));
+  }
+
+  async #readRecords<Keys extends readonly string[]>(keys: Keys) {
     for (const key of keys) {
       this.#checkAccess(key);
     }
@@ -123,9 +133,9 @@ export class Execution implements Transaction {
     this.#suffixes.set(this.#markWritten(key), copyValue(suffix));
   }
 
-  async getNetworkTime(): Promise<Date> {
+  getNetworkTime(): Promise<Date> {
     this.#time ??= this.#readTime();
-    return new Date(await this.#trackRead(this.#time));
+    return markHandled(this.#trackRead(this.#time).then((time) => new Date(time)));
   }
 
   decline(detail: string): void {

@@ -433,6 +433,29 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     assert.deepEqual(observed, [["1", "1"]]);
   });
 
+  test("reruns a function that awaits a stale read after an earlier one", async () => {
+    const rival = network.createClient();
+    let snapshotCount = 0;
+    // The binding makes it a concurrent transaction, and not one of the function.
+    const changeStock = AsyncResource.bind(() => rival.runTransaction(createIncrement("stock")));
+    const client = network.createClient({
+      fetch: async (url, init) => {
+        if (String(url).includes("/snapshot") && ++snapshotCount === 2) {
+          await changeStock();
+        }
+        return fetch(url, init);
+      },
+    });
+
+    const result = await client.runTransaction(async (transaction) => {
+      const [stock, price] = [transaction.get("stock"), transaction.get("price")];
+      transaction.put("order", `${(await stock).value} at ${(await price).value}`);
+    });
+
+    assert.equal(result.outcome, "committed");
+    assert.deepEqual(await readValues("order"), ["1 at null"]);
+  });
+
   test("returns a broken guard, and rejects bad input without a write", async () => {
     const client = network.createClient();
     const result = await client.runTransaction((transaction) =>

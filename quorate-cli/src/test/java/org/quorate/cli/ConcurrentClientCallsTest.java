@@ -74,6 +74,27 @@ class ConcurrentClientCallsTest {
   }
 
   @Test
+  void commitsFunctionWhoseReadKeyAnotherThreadOnlyDeclares() {
+    Runnable chargeFee =
+        () ->
+            client.runTransaction(
+                rival -> {
+                  rival.declareWrites("ladder", "fees");
+                  rival.add("fees", 1, 0, 9);
+                });
+
+    TransactionResult result =
+        client.runTransaction(
+            transaction -> {
+              transaction.get("ladder");
+              CompletableFuture.runAsync(chargeFee).join();
+              transaction.put("ladder", "booked");
+            });
+
+    assertThat(result).isEqualTo(new TransactionResult.Committed(result.id()));
+  }
+
+  @Test
   void stopsRerunsOfFunctionThatUsesSecondClientOnAnotherThread() throws IOException {
     QuorateClient other = cluster.connectClient().withTimeout(client.getTimeout());
     Runnable chargeFee = () -> other.runTransaction(nested -> nested.add("wallet", -1, -999, 0));

@@ -2,11 +2,12 @@ package org.quorate.client;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,8 +45,8 @@ final class TransactionRunner implements FunctionExecution.Reader {
 
   private final long startSequence;
 
-  /** The keys of all executions. */
-  private final Set<String> touchedKeys = new HashSet<>();
+  /** The keys that the latest execution's request reads or writes. No earlier one can commit. */
+  private Set<String> submittedKeys = ImmutableSet.of();
 
   /**
    * The keys that the current execution has read, each with its {@link WaitingFunctions} sequence.
@@ -130,7 +131,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
       runExecution();
     }
     TransactionResult result = call.steps().getResult();
-    WaitingFunctions.INSTANCE.recordResult(transport, startSequence, touchedKeys, result);
+    WaitingFunctions.INSTANCE.recordResult(transport, startSequence, submittedKeys, result);
     return result;
   }
 
@@ -167,7 +168,10 @@ final class TransactionRunner implements FunctionExecution.Reader {
     }
     timings.setFunctionRunning(false);
     endInterval();
-    touchedKeys.addAll(execution.getTouchedKeys());
+    submittedKeys =
+        request == null
+            ? ImmutableSet.of()
+            : Sets.union(execution.getReadKeys(), request.getWrites().keySet());
     TransactionId id = startCall(execution.getTouchedKeys());
     functionRefusal = execution.findRefusal(id);
     if (refusal == null && hasEnclosedCommit) {

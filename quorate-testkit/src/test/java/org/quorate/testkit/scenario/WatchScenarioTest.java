@@ -8,6 +8,7 @@ import static org.quorate.testkit.scenario.NodeState.getCount;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,23 @@ class WatchScenarioTest extends Scenario {
     assertThat(eventsByWatch)
         .containsOnly(
             List.of(1L, WatchState.CONNECTED, WatchState.DISCONNECTED, 2L, WatchState.CONNECTED));
+  }
+
+  /** Such a watch cannot compare the values, so its listener has to read them after any outage. */
+  @Test
+  void watchAboveValueLimitRequestsReadBeforeReconnection() {
+    startCluster(3);
+    assertCommitted(startCommit(createBlindPut("x".repeat(50_000))));
+    SimulatedClient watcher = addClient();
+    watcher.startWatch(List.of(KEY), events::add, events::add).awaitResult().limitValueBytes(1_000);
+    runSeconds(30);
+    Partition partition = cluster.isolatePeers(List.of(watcher));
+    runSeconds(30);
+
+    partition.heal();
+    runSeconds(25);
+
+    assertThat(events).endsWith(WatchState.DISCONNECTED, Map.of(), WatchState.CONNECTED);
   }
 
   @ParameterizedTest
