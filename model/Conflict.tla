@@ -49,11 +49,11 @@ Prevails(own, rival) ==
 Rejects(own, rival) ==
   IF Weakening = "RejectLaterEpochs" THEN own.rejectedEpoch > 0 ELSE rival.epoch <= own.rejectedEpoch
 
-IsFork(own, rival) == Rejects(rival, own) \/ (~Rejects(own, rival) /\ own.depth < rival.depth)
+IsFork(own, rival) ==
+  \/ Rejects(rival, own)
+  \/ Weakening = "LongerPrefixPrevails" /\ ~Rejects(own, rival) /\ own.depth < rival.depth
 
-IsConflict(own, rival) ==
-  IF Weakening = "IgnorePrefix" THEN ~Rejects(own, rival) /\ ~IsFork(own, rival)
-  ELSE ~IsFork(own, rival) /\ ~IsFork(rival, own)
+IsConflict(own, rival) == ~IsFork(own, rival) /\ ~IsFork(rival, own)
 
 IsStopped(name, node) ==
   LET epoch == stored[name][node]
@@ -142,15 +142,11 @@ Next ==
 (* Nodes that never ran in the real chain were a majority of the fork, which then looks as real. *)
 HasForkOutgrown == \E index \in DOMAIN chains.fork : IsMajority(joined.fork \ joined.real, chains.fork[index].owners)
 
-HasForkSplit == HasForked /\ GetCurrent("fork").depth > 0
-
 IsRealChainIntact == Serves("real") /\ GetVoters("real") = GetRunning("real")
 
-MinorityStopsNothing == isMinority /\ ~HasForkOutgrown /\ ~HasForkSplit => IsRealChainIntact
+MinorityStopsNothing == isMinority /\ ~HasForkOutgrown => IsRealChainIntact
 
-SplitChainServes == HasForked /\ GetCurrent("real").depth > 0 /\ ~HasForkSplit => IsRealChainIntact
-
-RealChainIsKept == isMinority /\ ~HasForkSplit => "real" \notin yielded
+RealChainIsKept == isMinority => "real" \notin yielded
 
 OneChainIsKept == yielded # Names
 

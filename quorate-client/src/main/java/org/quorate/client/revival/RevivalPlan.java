@@ -101,7 +101,7 @@ public record RevivalPlan(
     List<ConflictingBranch> branches = status.findConflictingBranches();
     List<RevivalPlan> plans = new ArrayList<>();
     for (ConflictingBranch branch : branches) {
-      if (branch.getName().equals(branchName)) {
+      if (branch.isKeptWith(branchName, branches)) {
         List<NodeStatus> holders = new ArrayList<>(status.nodes());
         holders.removeIf(node -> !branch.holders().contains(node.peer()));
         checkArgument(

@@ -13,6 +13,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.Route;
 
@@ -26,6 +27,28 @@ public record ConflictingBranch(ShardRoute route, List<Peer> holders) {
   /** Returns the name by which an operator keeps this branch. */
   public String getName() {
     return Branches.formatBranch(route.wire());
+  }
+
+  /**
+   * Returns whether keeping {@code branchName} keeps this branch. The shards of one chain have
+   * different names if they have resumed since they split, and are kept together against a rival
+   * that overlaps both.
+   */
+  public boolean isKeptWith(String branchName, List<ConflictingBranch> branches) {
+    for (ConflictingBranch named :
+        Iterables.filter(branches, branch -> branch.getName().equals(branchName))) {
+      if (named.equals(this) || Iterables.any(branches, rival -> sharesDivergence(named, rival))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean sharesDivergence(ConflictingBranch other, ConflictingBranch rival) {
+    Resumption own = Branches.findRivalResumption(rival.route.wire(), route.wire());
+    return own != null
+        && !Shards.overlaps(route.getShard(), other.route.getShard())
+        && own.equals(Branches.findRivalResumption(rival.route.wire(), other.route.wire()));
   }
 
   /** Returns the command that keeps this branch. */

@@ -40,7 +40,9 @@ public final class Configurations {
           configuration.toBuilder()
               .setRoute(route)
               .clearParticipants()
-              .addAllParticipants(Participants.listParticipants(replica, route))
+              .addAllParticipants(
+                  Participants.listParticipants(
+                      replica, configuration.toBuilder().setRoute(route).build()))
               .setAwaitsOwners(predecessor.getAwaitsOwners() && route.getOwnersCount() == 1)
               .clearFormerOwners()
               .addAllFormerOwners(FormerOwners.listFormerOwners(predecessor, route)));

@@ -5,7 +5,9 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Configuration;
@@ -90,7 +92,7 @@ public final class ConflictGuard {
           Iterables.concat(
               ImmutableList.of(state.getConfiguration()),
               state.getSuccessors().getConfigurationsList())) {
-        if (Branches.isConflict(own.getRoute(), rival)) {
+        if (Branches.isConflict(own.getRoute(), rival) && !isObsolete(own.getRoute(), rival)) {
           addIfLatest(latest, own);
         }
       }
@@ -98,12 +100,26 @@ public final class ConflictGuard {
     return latest;
   }
 
+  /**
+   * Returns whether a later route has ended the conflict, or has split {@code own} and reports it.
+   */
+  private boolean isObsolete(Route own, Route rival) {
+    return LongStream.of(Shards.getStart(own.getShard()), Shards.getEnd(own.getShard()) - 1)
+        .mapToObj(context.routes()::findRoute)
+        .anyMatch(
+            known ->
+                known != null
+                    && known.getEpoch() > own.getEpoch()
+                    && !Branches.isConflict(known.wire(), own)
+                    && (known.getShard() > own.getShard()
+                        || !Branches.isConflict(known.wire(), rival)));
+  }
+
   /** Stores {@code reported} if this node has been an owner in a chain that conflicts with it. */
   public boolean addRival(Configuration reported) {
     Configurations.decodeOwners(reported);
     Route route = reported.getRoute();
-    if (context.routes().findConflictingRoute(route) == null
-        || listOwnConfigurations(route).isEmpty()) {
+    if (!hasOwnConflict(route)) {
       return false;
     }
     if (rivals.size() < MAX_RIVAL_COUNT && addIfLatest(rivals, reported)) {
@@ -115,9 +131,15 @@ public final class ConflictGuard {
   }
 
   public void deleteResolvedRivals() {
-    if (rivals.removeIf(rival -> context.routes().findConflictingRoute(rival.getRoute()) == null)) {
+    if (rivals.removeIf(rival -> !hasOwnConflict(rival.getRoute()))) {
       writeRivals();
     }
+  }
+
+  /** The cache alone may keep a replaced route of a shard that this node has never owned. */
+  public boolean hasOwnConflict(Route rival) {
+    return context.routes().findConflictingRoute(rival) != null
+        && !listOwnConfigurations(rival).isEmpty();
   }
 
   /** Adds {@code added} in place of its predecessors, and returns whether the list has changed. */

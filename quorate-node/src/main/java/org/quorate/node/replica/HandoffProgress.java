@@ -27,7 +27,7 @@ public final class HandoffProgress {
 
   private long highestRejectedBallot;
   private long otherStagingMillis = Long.MIN_VALUE / 2;
-  private long splitDueMillis = Long.MAX_VALUE;
+
   private boolean isOpenRequested;
   private boolean isRevivalStepRequested;
   private long requestedImportMillis;
@@ -81,15 +81,6 @@ public final class HandoffProgress {
 
   public long getOtherStagingMillis() {
     return otherStagingMillis;
-  }
-
-  /** Returns since when every plan has found a split due, or infinity. */
-  public long getSplitDueMillis() {
-    return splitDueMillis;
-  }
-
-  public void setSplitDueMillis(long millis) {
-    splitDueMillis = millis;
   }
 
   /** Asks for successors that await no import. */

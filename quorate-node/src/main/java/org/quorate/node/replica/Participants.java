@@ -1,5 +1,6 @@
 package org.quorate.node.replica;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -7,10 +8,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
-import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Participant;
 import org.quorate.protocol.wire.Resumption;
@@ -18,10 +19,10 @@ import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 
 /**
- * Records which nodes have run in a chain, and compares two chains that have resumed one epoch
+ * Records which machines have run in a chain, and compares two chains that have resumed one epoch
  * (R7).
  *
- * <p>A node that has run in both was rolled back or cloned, so it counts for neither. A
+ * <p>A machine that has run in both was rolled back or cloned, so it counts for neither. A
  * configuration is <i>independent</i> if a majority of its owners has run only in its own chain.
  * While restored and silent owners are a minority of the real chain, that chain is independent.
  */
@@ -40,8 +41,8 @@ public final class Participants {
   }
 
   /** Returns the participants of {@code successor}, which the owner of {@code replica} proposes. */
-  static List<Participant> listParticipants(Replica replica, Route successor) {
-    List<Peer> runningOwners = new ArrayList<>(ShardRoute.decode(successor).owners());
+  static List<Participant> listParticipants(Replica replica, Configuration successor) {
+    List<Peer> runningOwners = new ArrayList<>(Configurations.decodeOwners(successor));
     runningOwners.removeIf(owner -> isAbsent(replica, owner));
     return addParticipants(
         replica.getConfiguration().getParticipantsList(), runningOwners, successor);
@@ -52,17 +53,18 @@ public final class Participants {
    * those that have resumed an epoch longest, because every fork of that epoch needs one of them.
    */
   static List<Participant> addParticipants(
-      List<Participant> earlier, List<Peer> runningOwners, Route successor) {
-    if (successor.getResumptionsCount() == 0) {
+      List<Participant> earlier, List<Peer> runningOwners, Configuration successor) {
+    Route route = successor.getRoute();
+    if (route.getResumptionsCount() == 0) {
       return earlier;
     }
-    long epoch = successor.getEpoch();
+    long epoch = route.getEpoch();
     boolean isResumption =
-        successor.getResumptions(successor.getResumptionsCount() - 1).getEpoch() == epoch - 1;
+        route.getResumptions(route.getResumptionsCount() - 1).getEpoch() == epoch - 1;
     Map<Long, Participant> participantsByPosition = new LinkedHashMap<>();
     earlier.forEach(entry -> participantsByPosition.put(entry.getPosition(), entry));
     for (Peer owner : runningOwners) {
-      long position = owner.computePosition();
+      long position = Machines.getMachineId(successor, owner.computePosition());
       Participant known = participantsByPosition.get(position);
       participantsByPosition.put(
           position,
@@ -95,14 +97,17 @@ public final class Participants {
         new ArrayList<>(Lists.transform(Configurations.decodeOwners(own), Peer::computePosition));
     int quorumSize = Shards.getQuorumSize(positions.size());
     positions.removeIf(
-        position ->
-            !hasRunAfter(own, position, commonEpoch) || hasRunAfter(rival, position, commonEpoch));
+        position -> {
+          // Release 0.3.0 listed a sibling under its own position.
+          List<Long> ids = ImmutableList.of(position, Machines.getMachineId(own, position));
+          return !hasRunAfter(own, ids, commonEpoch) || hasRunAfter(rival, ids, commonEpoch);
+        });
     return positions.size() >= quorumSize;
   }
 
-  private static boolean hasRunAfter(Configuration configuration, long position, long epoch) {
+  private static boolean hasRunAfter(Configuration configuration, List<Long> ids, long epoch) {
     return Iterables.any(
         configuration.getParticipantsList(),
-        entry -> entry.getPosition() == position && entry.getLastEpoch() > epoch);
+        entry -> ids.contains(entry.getPosition()) && entry.getLastEpoch() > epoch);
   }
 }

@@ -129,7 +129,8 @@ public final class ShardManager {
             (sender, message) -> conflicts.handleReport(sender, message.getConflictReport()))
         .put(
             Message.BodyCase.CONFLICTING_ROUTE,
-            (sender, message) -> conflicts.handleForwardedRoute(message.getConflictingRoute()))
+            (sender, message) ->
+                conflicts.handleForwardedRoute(sender, message.getConflictingRoute()))
         .put(
             Message.BodyCase.EPOCH_PROBE,
             (sender, message) -> prober.handleProbe(sender, message.getEpochProbe()))

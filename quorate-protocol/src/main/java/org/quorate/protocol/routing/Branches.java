@@ -66,8 +66,8 @@ public final class Branches {
   }
 
   /**
-   * Adds a rejection of the conflicting {@code rival} to {@code successor}. That covers no later
-   * route of the rival's chain, which may have become independent since.
+   * Adds a rejection of the conflicting {@code rival} to {@code successor}. That covers only {@code
+   * rival} and its predecessors, because any other route of its chain may be independent.
    */
   public static void addRejection(Route.Builder successor, Route rival) {
     Resumption resumption = findRivalResumption(successor.build(), rival);
@@ -76,7 +76,17 @@ public final class Branches {
       successor.removeRejections(0);
     }
     successor.addRejections(
-        Rejection.newBuilder().setResumption(resumption).setLastEpoch(rival.getEpoch()));
+        Rejection.newBuilder()
+            .setResumption(resumption)
+            .setLastEpoch(rival.getEpoch())
+            .setShard(rival.getShard()));
+  }
+
+  /** Returns whether {@code route} rejects any part of the chain that {@code summary} lists. */
+  public static boolean rejectsChain(Route route, Route summary) {
+    return Iterables.any(
+        route.getRejectionsList(),
+        rejection -> summary.getResumptionsList().contains(rejection.getResumption()));
   }
 
   /**
@@ -147,8 +157,8 @@ public final class Branches {
 
   /**
    * Returns whether {@code route} yields to the chain of {@code other}: it alone has resumed their
-   * last common epoch, or both have, and it is rejected or has the shorter prefix. If an adoption
-   * separates them, it yields unless it has an adoption of its own.
+   * last common epoch, or both have, and it is rejected. If an adoption separates them, it yields
+   * unless it has an adoption of its own.
    */
   public static boolean isFork(Route route, Route other) {
     if (!haveCommonEpoch(route, other)) {
@@ -165,10 +175,7 @@ public final class Branches {
     if (own.getEpoch() != rival.getEpoch()) {
       return own.getEpoch() < rival.getEpoch();
     }
-    return isRejected(route, own, other)
-        || (!isRejected(other, rival, route)
-            && !isRevivalEntry(own)
-            && Shards.getDepth(route.getShard()) < Shards.getDepth(other.getShard()));
+    return isRejected(route, own, other);
   }
 
   /** Returns whether the chains of the routes have diverged, and neither yields to the other. */
@@ -237,7 +244,9 @@ public final class Branches {
         other.getRejectionsList(),
         rejection ->
             rejection.getResumption().equals(resumption)
-                && route.getEpoch() <= rejection.getLastEpoch());
+                && route.getEpoch() <= rejection.getLastEpoch()
+                && (rejection.getShard() == 0
+                    || Shards.containsShard(route.getShard(), rejection.getShard())));
   }
 
   /** Earlier releases listed a revival as a resumption of the epoch before its generation. */

@@ -184,7 +184,12 @@ public final class RouteCache {
 
   /** Returns whether a cached route shows that {@code route} is outside the chosen chain. */
   public boolean isFork(Route route) {
-    return hasOverlappingRoute(route.getShard(), cached -> Branches.isFork(route, cached));
+    return findPrevailingRoute(route) != null;
+  }
+
+  /** Returns a cached route that shows {@code route} to be a fork, or null. */
+  public @Nullable ShardRoute findPrevailingRoute(Route route) {
+    return findOverlappingRoute(route.getShard(), cached -> Branches.isFork(route, cached));
   }
 
   /**

@@ -46,13 +46,24 @@ class BranchesTest {
   }
 
   @Test
-  void shorterPrefixOfTwoResumptionsYields() {
+  void twoResumptionsConflictWhateverTheirPrefixes() {
     Route root = addResumption(createRoute(9, 7), 2, 1_000);
     Route half = addResumption(createRoute(5, 3), 2, 2_000).toBuilder().setShard(2).build();
 
-    assertThat(Branches.isFork(root, half)).isTrue();
-    assertThat(Branches.isFork(half, root)).isFalse();
-    assertThat(Branches.isConflict(half, root)).isFalse();
+    assertConflict(root, half);
+  }
+
+  @Test
+  void rejectionCoversNoOtherShardOfRival() {
+    Route rivalRoot = addResumption(createRoute(4, 3), 2, 1_000);
+    Route rivalHalf = rivalRoot.toBuilder().setShard(2).setEpoch(5).build();
+    Route.Builder own = addResumption(createRoute(5, 3), 2, 2_000).toBuilder();
+
+    Branches.addRejection(own, rivalHalf);
+
+    assertThat(Branches.isFork(rivalHalf, own.build())).isTrue();
+    assertThat(Branches.isFork(rivalRoot, own.build())).isTrue();
+    assertConflict(own.build(), rivalHalf.toBuilder().setShard(3).build());
   }
 
   @Test

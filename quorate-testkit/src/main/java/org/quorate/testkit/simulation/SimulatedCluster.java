@@ -133,13 +133,18 @@ public final class SimulatedCluster {
   public List<SimulatedNode> addMachine(int nodeCount) {
     List<SimulatedNode> machine = new ArrayList<>(List.of(addNode()));
     for (int index = 1; index < nodeCount; index++) {
-      SiblingSlot slot = new SiblingSlot(machine.get(0).getMachineId(), index);
-      SimulatedNode sibling = addStoppedNode(slot.generateIdentity(createRandom()));
-      sibling.setMachineId(slot.machineId());
-      sibling.start();
-      machine.add(sibling);
+      machine.add(addSibling(machine.get(0), index));
     }
     return machine;
+  }
+
+  /** Starts sibling {@code index} on the machine of {@code firstNode}. */
+  public SimulatedNode addSibling(SimulatedNode firstNode, int index) {
+    SiblingSlot slot = new SiblingSlot(firstNode.getMachineId(), index);
+    SimulatedNode sibling = addStoppedNode(slot.generateIdentity(createRandom()));
+    sibling.setMachineId(slot.machineId());
+    sibling.start();
+    return sibling;
   }
 
   /** Starts {@code nodeCount} nodes at once. */

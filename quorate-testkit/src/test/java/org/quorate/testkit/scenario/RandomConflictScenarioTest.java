@@ -125,7 +125,7 @@ class RandomConflictScenarioTest extends ConflictScenario {
     realNodes.removeAll(forkNodes);
     cluster.setBootstrapNodes(List.copyOf(forkNodes));
     forkNodes.forEach(SimulatedNode::start);
-    // With more nodes, the fork would split: see larger-fork-replaces-chain.
+    // With more nodes the fork would split, and the checks assume one shard.
     forkNodes.addAll(
         cluster.addNodes(random.nextBoolean() ? 0 : random.nextInt(8 - forkNodes.size())));
     removeNetworkFaults();

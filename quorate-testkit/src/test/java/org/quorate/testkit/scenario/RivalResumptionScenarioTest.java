@@ -55,9 +55,9 @@ class RivalResumptionScenarioTest extends ConflictScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 5})
-  void restoredFoundersStopNoShardOfSplitNetwork(int forkJoinerCount) {
-    growNetworkAndCommit(16);
+  @CsvSource({"16, 0", "16, 1", "40, 1"})
+  void restoredFoundersStopNoShardOfSplitNetwork(int nodeCount, int forkJoinerCount) {
+    growNetworkAndCommit(nodeCount);
     assertThat(getRoute().getShard()).isNotEqualTo(Shards.ROOT);
     startFork(nodeA, nodeB, forkJoinerCount);
 
@@ -165,17 +165,25 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     KnownBugError.throwIf(listArchivedValues(realNodes).contains("ada"));
   }
 
-  /** The network sees what a fork of its founders would see. */
-  @Test
-  @ExpectedToFail(value = "larger-fork-replaces-chain", withExceptions = KnownBugError.class)
-  void forkThatHasSplitDoesNotReplaceNetwork() {
-    growNetworkAndCommit(5);
-    startFork(nodeA, nodeB, 10);
+  @ParameterizedTest
+  @CsvSource({"5, 10, false", "5, 10, true", "16, 5, false", "16, 5, true"})
+  void forkThatHasSplitDoesNotReplaceNetwork(
+      int nodeCount, int forkJoinerCount, boolean keepsFork) {
+    growNetworkAndCommit(nodeCount);
+    startFork(nodeA, nodeB, forkJoinerCount);
 
     removeNetworkFaults();
     runSeconds(60);
 
-    KnownBugError.throwIf(listArchivedValues(realNodes).contains("ada"));
+    assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
+    assertThat(cluster.getNodes()).noneMatch(ConflictScenario::isServing);
+    String keptValue = keepsFork ? "eve" : "ada";
+    keepBranchOf(
+        Iterables.find(
+            cluster.getNodes(),
+            node ->
+                NodeState.getStoredRecord(node, KEY).getValue().toStringUtf8().equals(keptValue)));
+    assertOneChainServes(keptValue);
   }
 
   @Test

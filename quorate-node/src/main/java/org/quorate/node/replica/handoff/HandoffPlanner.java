@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,6 @@ import org.quorate.node.replica.handoff.OwnerSelection.Candidate;
 import org.quorate.node.replica.handoff.OwnerSelection.Health;
 import org.quorate.node.replica.health.Capacity;
 import org.quorate.node.replica.health.FailureDetector;
-import org.quorate.node.replica.restart.EpochProber;
 import org.quorate.node.restore.RevivalCompletion;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Machines;
@@ -105,7 +105,6 @@ public final class HandoffPlanner {
     this.context = context;
     this.replica = replica;
     this.point = Shards.computePoint(replica.getShard());
-    splits.inheritSplitDelay();
   }
 
   long getPoint() {
@@ -125,7 +124,8 @@ public final class HandoffPlanner {
    */
   @Nullable Plan createPlan(List<PeerInfo> closest, boolean isForced) {
     List<Candidate> owners = describeOwners();
-    if (replica.getConfiguration().hasPendingRevival()) {
+    // The nodes of a rival refuse every copy until it is rejected.
+    if (replica.getConfiguration().hasPendingRevival() || !listRejectableRoutes().isEmpty()) {
       boolean isRepair = Iterables.any(owners, this::isRenamed);
       return isForced || isHandoffRequested() || isRepair
           ? buildPlan(owners, isRepair, replica.getShard())
@@ -167,13 +167,7 @@ public final class HandoffPlanner {
             && (isSame
                 || (selected.size() == owners.size()
                     && countInShard(owners) >= replica.getQuorumSize()));
-    replica
-        .getHandoff()
-        .setSplitDueMillis(
-            maySplit && isSplitDue(candidates)
-                ? Math.min(replica.getHandoff().getSplitDueMillis(), context.getMonotonicMillis())
-                : Long.MAX_VALUE);
-    if (hasSplitDelayElapsed()) {
+    if (maySplit && isSplitDue(candidates)) {
       return buildPlan(owners, isRenamed, 2 * replica.getShard(), 2 * replica.getShard() + 1);
     }
     return isForced || isHandoffRequested() || !isSame || isRenamed
@@ -236,9 +230,7 @@ public final class HandoffPlanner {
         return false;
       }
     }
-    boolean isSplitPostponed =
-        replica.getHandoff().getSplitDueMillis() != Long.MAX_VALUE && !hasSplitDelayElapsed();
-    return !isMovePostponed && !isSplitPostponed && !isHandoffRequested();
+    return !isMovePostponed && !isHandoffRequested();
   }
 
   /** Returns what a shard that is not at its target waits for. */
@@ -274,7 +266,14 @@ public final class HandoffPlanner {
         || replica.getHandoff().isRevivalStepRequested()
         || replica.isImportMarkRequested()
         || markCheck.isMarkAbsent()
-        || !context.replicas().getConflicts().listRejectableRoutes(replica).isEmpty();
+        || !listRejectableRoutes().isEmpty();
+  }
+
+  /** The latest come first, because the rejection of a route covers its predecessors. */
+  private List<Route> listRejectableRoutes() {
+    return ImmutableList.sortedCopyOf(
+        Comparator.comparingLong(Route::getEpoch).reversed(),
+        context.replicas().getConflicts().listRejectableRoutes(replica));
   }
 
   /** Returns a value that changes when a shard with {@link #hasFinalOwners} may need a plan. */
@@ -336,12 +335,6 @@ public final class HandoffPlanner {
 
   SplitRule.Size estimateSize() {
     return splits.estimateSize();
-  }
-
-  private boolean hasSplitDelayElapsed() {
-    return replica.getHandoff().getSplitDueMillis()
-        <= context.getMonotonicMillis()
-            - EpochProber.getSplitDelayMillis(replica.getRoute().wire());
   }
 
   private boolean isSplitDue(List<Candidate> candidates) {
@@ -524,8 +517,10 @@ public final class HandoffPlanner {
         replica.getRoute().wire().toBuilder()
             .clearOwners()
             .setEpoch(replica.getId().getEpoch() + 1);
-    for (Route rival : context.replicas().getConflicts().listRejectableRoutes(replica)) {
-      Branches.addRejection(route, rival);
+    for (Route rival : listRejectableRoutes()) {
+      if (!Branches.isFork(rival, route.build())) {
+        Branches.addRejection(route, rival);
+      }
     }
     if (replica.isImportMarkRequested()) {
       route.setImportWatermarkMillis(replica.getHandoff().getRequestedImportMillis());

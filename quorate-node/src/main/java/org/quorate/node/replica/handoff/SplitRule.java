@@ -1,12 +1,10 @@
 package org.quorate.node.replica.handoff;
 
-import org.quorate.node.replica.Configurations;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.Region;
 import org.quorate.node.state.RowTotals;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.wire.Configuration;
 
 /** Measures the shard of one active replica, and decides whether its data or load outgrow it. */
 public final class SplitRule {
@@ -67,24 +65,6 @@ public final class SplitRule {
     growthBytesPerSecond = (totals.getByteCount() - size.byteCount()) * 1_000 / elapsedMillis;
     size = new Size(totals.getRowCount(), totals.getByteCount());
     return size;
-  }
-
-  /**
-   * Continues the split delay of a predecessor with the same incarnations, whose probes count for
-   * this replica too. A child continues it only if its data outgrow it, because contact with a
-   * conflicting chain cannot have caused that.
-   */
-  void inheritSplitDelay() {
-    Configuration origin = replica.getStored().getOrigin().getPredecessor();
-    if (!origin.getIncarnationsList().equals(replica.getConfiguration().getIncarnationsList())) {
-      return;
-    }
-    Replica predecessor = context.replicas().findReplica(Configurations.getRoleId(origin));
-    if (predecessor != null
-        && (predecessor.getShard() == replica.getShard()
-            || sumRecords().getByteCount() > context.genesis().getSplitBytes())) {
-      replica.getHandoff().setSplitDueMillis(predecessor.getHandoff().getSplitDueMillis());
-    }
   }
 
   private RowTotals sumRecords() {

@@ -61,21 +61,24 @@ public final class ConflictReporter {
     boolean hasRival = false;
     for (Configuration configuration : report.getConfigurationsList()) {
       hasRival |= guard.addRival(configuration);
+      sendPrevailingRoute(sender, configuration.getRoute());
     }
-    if (!hasRival && report.getConfigurationsCount() > 0) {
-      // This node may know the route that has resolved the conflict.
-      context
-          .replicas()
-          .getForks()
-          .sendChosenRoutes(sender, report.getConfigurations(0).getRoute().getShard());
+    if (!hasRival) {
+      // This node may know the routes that have resolved the conflict.
+      report.getConfigurationsList().stream()
+          .map(configuration -> configuration.getRoute().getShard())
+          .distinct()
+          .forEach(shard -> context.replicas().getForks().sendChosenRoutes(sender, shard));
     }
   }
 
-  /** Handles a route that conflicts with the sender's cached one, which names this node. */
-  public void handleForwardedRoute(Route route) {
+  /**
+   * Handles one of two conflicting routes, of which the one in the sender's cache names this node.
+   */
+  public void handleForwardedRoute(Peer sender, Route route) {
     ShardRoute.decode(route);
-    if (routes.findConflictingRoute(route) != null
-        && !guard.listOwnConfigurations(route).isEmpty()) {
+    sendPrevailingRoute(sender, route);
+    if (guard.hasOwnConflict(route)) {
       offeredRoutes.put(route.getShard(), route);
     }
   }
@@ -91,6 +94,8 @@ public final class ConflictReporter {
     }
     if (isFirstOffer) {
       sendMessage(cached.owners(), Message.newBuilder().setConflictingRoute(offered));
+      // Its owners may know that it was rejected.
+      sendMessage(cached.owners(), Message.newBuilder().setConflictingRoute(cached.wire()));
     }
     return RevivalIds.hasRevivalConflict(cached.wire(), offered);
   }
@@ -109,6 +114,14 @@ public final class ConflictReporter {
       sendMessage(
           owners,
           Message.newBuilder().setConflictReport(report.toBuilder().addConfigurations(own)));
+    }
+  }
+
+  /** Of the shards that overlap a fork, only those that have met it have rejected it. */
+  private void sendPrevailingRoute(Peer recipient, Route route) {
+    ShardRoute prevailing = routes.findPrevailingRoute(route);
+    if (prevailing != null) {
+      context.peer().send(recipient, Message.newBuilder().setReplacingRoute(prevailing.wire()));
     }
   }
 

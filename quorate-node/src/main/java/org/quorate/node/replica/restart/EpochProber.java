@@ -14,7 +14,6 @@ import org.quorate.node.replica.ShardContext;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
-import org.quorate.protocol.routing.FormerOwners;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.EpochProbe;
@@ -22,7 +21,6 @@ import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
-import org.quorate.protocol.wire.Route;
 
 /**
  * Tells restored nodes what became of their configurations (R7). The owners of a small
@@ -39,16 +37,6 @@ public final class EpochProber {
   public EpochProber(ShardContext context) {
     this.context = context;
     this.replicas = context.replicas();
-  }
-
-  /**
-   * Returns how long the split of {@code route} waits for probes. The nodes that make it due may be
-   * those of a conflicting chain, which would yield to the longer prefix.
-   */
-  public static long getSplitDelayMillis(Route route) {
-    return FormerOwners.isSmall(route) && route.getResumptionsCount() > 0
-        ? Shards.OWNER_COUNT * INTERVAL_MILLIS
-        : 0;
   }
 
   public void handleTick() {
