@@ -26,6 +26,8 @@ import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.node.SiblingSlot;
 import org.quorate.node.storage.DataDirectory;
+import org.quorate.node.storage.DiskQuota;
+import org.quorate.protocol.HeapLimits;
 import org.quorate.transport.TransportOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,12 +92,15 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     logOption.applyFormat();
     checkNodeCount();
+    HeapLimits.setNodeCount(nodeCount);
     testOptions.watchInput();
     Invite invite = testOptions.selectInvite(inviteOption.findInvite());
+    // Equal parts would put the first node above its limit when --nodes rises.
+    DiskQuota diskQuota = new DiskQuota(diskLimitBytes);
     List<NodeConfig.Builder> configs = new ArrayList<>();
     List<InetSocketAddress> metricsSockets = new ArrayList<>();
     for (int index = 0; index < nodeCount; index++) {
-      configs.add(createConfig(index));
+      configs.add(createConfig(index).setDiskQuota(diskQuota));
       if (metricsAddress != null) {
         metricsSockets.add(
             NodeConfig.resolveAddress("metrics", NodeOptions.offsetPorts(metricsAddress, index)));
@@ -160,15 +165,11 @@ final class NodeCommand implements Callable<Integer> {
   private NodeConfig.Builder createConfig(int index) {
     return nodeOptions
         .createConfig(index)
-        .setDiskLimitBytes(divideLimit(diskLimitBytes, Long.MAX_VALUE))
         .setBandwidthLimitBytesPerSecond(
-            divideLimit(bandwidthLimitBytesPerSecond, TransportOptions.UNLIMITED))
+            bandwidthLimitBytesPerSecond == TransportOptions.UNLIMITED
+                ? TransportOptions.UNLIMITED
+                : LongMath.divide(bandwidthLimitBytesPerSecond, nodeCount, RoundingMode.UP))
         .setNetworkConditions(testOptions.createConditions());
-  }
-
-  /** Returns one node's share of {@code limit}, unless it equals {@code noLimit}. */
-  private long divideLimit(long limit, long noLimit) {
-    return limit == noLimit ? limit : LongMath.divide(limit, nodeCount, RoundingMode.UP);
   }
 
   private List<QuorateNode> startNodes(

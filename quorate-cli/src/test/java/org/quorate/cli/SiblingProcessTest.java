@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.quorate.cli.CommandResult.runCommand;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -153,6 +154,28 @@ class SiblingProcessTest {
     assertThat(process.waitFor()).isZero();
     assertThat(directory.resolve("sibling-1/retired")).exists();
     verifyValuesAtOtherMachine();
+  }
+
+  /** The records take more than a third of the limit. */
+  @Test
+  void raisesNodeCountUnderDiskLimit() throws Exception {
+    Process single = startProcess(ObjectArrays.concat(formatArguments(1), "--disk-limit=14M"));
+    try (QuorateClient client = connectClient()) {
+      for (int index = 0; index < 80; index++) {
+        String key = "photo/" + index;
+        assertThat(
+                client
+                    .runTransaction(transaction -> transaction.put(key, "x".repeat(65_536)))
+                    .isCommitted())
+            .isTrue();
+      }
+    }
+    stopProcess(single);
+
+    startProcess(ObjectArrays.concat(formatArguments(3), "--disk-limit=14M"));
+
+    waitForOwners(3);
+    writeValues();
   }
 
   @Test

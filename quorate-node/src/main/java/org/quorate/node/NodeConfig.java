@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
+import org.quorate.node.storage.DiskQuota;
 import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.node.storage.SqliteEngine;
 import org.quorate.node.storage.StoreOptions;
@@ -56,7 +57,7 @@ public final class NodeConfig {
     storeOptions =
         new StoreOptions(
             builder.storageEngine == null ? new JdbcSqliteEngine() : builder.storageEngine,
-            builder.diskLimitBytes);
+            builder.diskQuota == null ? new DiskQuota(builder.diskLimitBytes) : builder.diskQuota);
     transportOptions = TransportOptions.DEFAULT.withBulkBytesPerSecond(builder.bulkBytesPerSecond);
     networkConditions = builder.networkConditions;
   }
@@ -108,6 +109,7 @@ public final class NodeConfig {
     private IntSupplier mappedPortSource = () -> 0;
     private @Nullable Invite invite;
     private long diskLimitBytes = Long.MAX_VALUE;
+    private @Nullable DiskQuota diskQuota;
     private long bulkBytesPerSecond = TransportOptions.UNLIMITED;
     private @Nullable SqliteEngine storageEngine;
     private @Nullable NetworkConditions networkConditions;
@@ -189,6 +191,13 @@ public final class NodeConfig {
     public Builder setDiskLimitBytes(long limitBytes) {
       checkArgument(limitBytes > 0, "diskLimitBytes must be positive, got %s", limitBytes);
       diskLimitBytes = limitBytes;
+      return this;
+    }
+
+    /** Replaces the disk limit by one that several nodes share. No part of the supported API. */
+    @CanIgnoreReturnValue
+    public Builder setDiskQuota(DiskQuota quota) {
+      diskQuota = quota;
       return this;
     }
 

@@ -247,6 +247,11 @@ public final class NodeStore {
     return storage.hasRoomFor(byteCount);
   }
 
+  /** See {@link Storage#reserveRoom}. */
+  public boolean reserveRoom(long byteCount) {
+    return storage.reserveRoom(byteCount);
+  }
+
   /** Returns whether the store stays within its limit once its latest writes are measured. */
   public boolean hasRoomForUnmeasuredWrites() {
     return storage.hasRoomFor(storage.getUnmeasuredBytes());

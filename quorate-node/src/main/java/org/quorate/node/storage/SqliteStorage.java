@@ -110,6 +110,7 @@ public final class SqliteStorage implements Storage, Closeable {
   /** The sequence number of the last batch that was cut. */
   private long lastSequence;
 
+  private final DiskQuota.Account quotaAccount;
   private long usedBytes;
   private long freeSpaceBytes = Long.MAX_VALUE;
   private boolean closed;
@@ -145,7 +146,9 @@ public final class SqliteStorage implements Storage, Closeable {
         new RowTableOpener(options.engine(), directory, unreadableBlocks).openTable(resources);
     leaves = closedLast.register(new LeafReader(rowsFile));
     rowTable.locateLeaves(leaves);
-    usedBytes = rowTable.getLatestIndex().countUsedBytes();
+    quotaAccount = options.diskQuota().openAccount();
+    resources.register(quotaAccount::close);
+    setUsedBytes(rowTable.getLatestIndex().countUsedBytes());
     rowReader = openReader(rowsFile);
     rowsFileGuard = new OpenFileGuard(rowsFile);
     redoLog = resources.register(new RedoLog(directory, syncer));
@@ -257,9 +260,9 @@ public final class SqliteStorage implements Storage, Closeable {
     if (exceedsDiskLimit()) {
       warnings.add(
           "The store uses "
-              + usedBytes
+              + options.diskQuota().getUsedBytes()
               + " bytes, above its disk limit of "
-              + options.diskLimitBytes()
+              + options.diskQuota().getLimitBytes()
               + " bytes, so this node refuses new values and asks to be replaced.");
     }
     return warnings;
@@ -409,7 +412,17 @@ public final class SqliteStorage implements Storage, Closeable {
 
   @Override
   public boolean hasRoomFor(long byteCount) {
-    return byteCount <= options.diskLimitBytes() - usedBytes;
+    return byteCount <= options.diskQuota().getLimitBytes() - options.diskQuota().getUsedBytes();
+  }
+
+  @Override
+  public boolean reserveRoom(long byteCount) {
+    return quotaAccount.reserveRoom(byteCount);
+  }
+
+  private void setUsedBytes(long byteCount) {
+    usedBytes = byteCount;
+    quotaAccount.setUsedBytes(byteCount);
   }
 
   @Override
@@ -556,7 +569,7 @@ public final class SqliteStorage implements Storage, Closeable {
           return rowTable.getLatestIndex().countUsedBytes();
         },
         tableBytes -> {
-          usedBytes = tableBytes;
+          setUsedBytes(tableBytes);
           rowReader.adoptLatestIndex();
           cache.clear();
           frozenOverlay = null;

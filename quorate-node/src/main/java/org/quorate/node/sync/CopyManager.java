@@ -180,7 +180,7 @@ public final class CopyManager {
     boolean isNeeded =
         request.getIsRepair() || request.getSource().getIncarnationsCount() < Shards.OWNER_COUNT;
     long requiredBytes = missingBytes + (isNeeded ? 0 : missingBytes / 4);
-    boolean fits = context.store().hasRoomFor(requiredBytes);
+    boolean fits = context.store().reserveRoom(requiredBytes);
     if (!fits) {
       LOGGER.warn(
           "Refused a copy of shard \"{}\", because {} more bytes would exceed the disk limit",
@@ -248,6 +248,9 @@ public final class CopyManager {
     forks.releaseShards(this::pollDeletion);
     context.replicas().getReplicas().forEach(this::startJoinIfDue);
     backfill.handleTick();
+    if (copies.isEmpty()) {
+      context.store().reserveRoom(0);
+    }
     for (Map.Entry<CopyId, ShardCopy> entry : new ArrayList<>(copies.entrySet())) {
       ShardCopy copy = entry.getValue();
       copy.handleTick();

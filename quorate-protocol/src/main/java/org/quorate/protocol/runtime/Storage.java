@@ -92,6 +92,14 @@ public interface Storage {
     return true;
   }
 
+  /**
+   * Like {@link #hasRoomFor}, and keeps other stores under the same limit from reserving that room.
+   * Replaces the previous reservation if it fits; a {@code byteCount} of 0 releases it.
+   */
+  default boolean reserveRoom(long byteCount) {
+    return hasRoomFor(byteCount);
+  }
+
   /** Returns the size that counts towards the operator's limit, as it was last measured. */
   default long getUsedBytes() {
     return 0;
