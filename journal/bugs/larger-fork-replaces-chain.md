@@ -10,12 +10,11 @@ the shorter prefix, then the one with fewer owners, and then the later one. A fo
 
 **First fix.** Routes kept their peak owner count. A fork still won once new nodes had joined it.
 
-**Fix.** Neither counts nor clocks decide. With equal prefixes the chains [conflict](../conflicts.md), and both stop unless exactly one is independent.
+**Fix.** Neither counts, clocks nor [prefixes](../prefix-chooses-no-chain.md) decide. The chains [conflict](../conflicts.md), and both stop unless exactly one is independent.
+An earlier version of this file called the case of a fork that has split impossible. Its mirror run was not a restored minority, but a fork with a majority of new nodes, which may stop.
 
-**What is left.** Each pair of runs gives all nodes the same stores and messages, with the sides swapped. The first run must keep serving, so the fork wins the second.
+**What is left.** The network has grown from three to five nodes, and a copy of its founders starts. Or it has kept its three nodes, and new nodes join copies of them.
+Both runs give all nodes the same stores and messages, with the sides swapped. The first keeps serving, so the fork wins the second.
+A majority of the network is then cloned or restored, which is outside the fault model.
 
-1. The network has split since the backup, and two founders are restored. Or the fork has split, and the network has not.
-2. The network has grown from three to five nodes, and a copy of its founders starts. Or it has kept its three nodes, and new nodes join copies of them.
-   A majority of the network is then cloned or restored, which is outside the fault model.
-
-**Tests.** `RivalResumptionScenarioTest`. `forkThatHasSplitDoesNotReplaceNetwork` and `clonedMajorityWithNewNodesDoesNotReplaceNetwork` are the second runs, and are expected to fail.
+**Tests.** `RivalResumptionScenarioTest`. `clonedMajorityWithNewNodesDoesNotReplaceNetwork` is the second run, and is expected to fail.

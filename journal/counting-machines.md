@@ -1,0 +1,27 @@
+# Counting machines
+
+## Problem
+
+`--nodes` made the choice of owners count machines, but every other rule still took two nodes for two independent ones.
+
+## Review
+
+`Machines` is the one definition. It moved to `protocol`, so that the DHT and the client can use it.
+
+| Rule | Now |
+|---|---|
+| The median of the clocks, and agreement on it | One sample for each machine |
+| The confirmation of a revocation | Machines |
+| Reachability | A probe from another machine, once one has answered |
+| The participants of a chain | Machines |
+| The loss of most co-owners, which ends eligibility | Machines |
+| The time offline, and the retries of the bootstrap | A sibling is no contact with the network |
+| The uptime that a possible majority has | The longest of each machine |
+| The end of a backoff for growth, the readiness of `cluster`, and the advice to start more nodes | Machines |
+| Quorums, failures, resumptions and the loss check of a revival | Unchanged: they count one configuration's owners, which are on distinct machines |
+| The size of the network, splits and a node's share | Unchanged: they divide load among cores |
+
+## What is left
+
+- A planner sees its 16 to 48 closest nodes. Among machines of 16 nodes it can miss a machine of one.
+- `leave` on the last machine of a network retires its siblings before it refuses the first node. No shard is lost.
