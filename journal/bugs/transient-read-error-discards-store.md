@@ -9,12 +9,12 @@ Three nodes on one such volume waited for a revival.
 So did a failed read after the table had been verified.
 
 **Fix.** Rows are given up only if five passes, each on a new connection, lose the same ranges. If SQLite cannot open the table at all, plain reads must also fail at
-the same blocks each time, and succeed at others. Otherwise the start fails and changes nothing. The supervisor sets a store aside only on that verdict, or for a value that does not parse.
+the same blocks each time. Otherwise the start fails and changes nothing. The supervisor sets a store aside only on that verdict, or for a value that does not parse.
 
 **Rejected.** Retrying each read. A volume that fails every read for a second would still pass for bad sectors. Two passes are too few: by calculation, a store of
 10 pages at an error rate of 9% would be set aside in 1 start of 70, and with five passes in 1 of 40,000.
 
-**What is left.** A fault that fails exactly the same blocks in all passes, while other reads and syncs succeed, is a bad sector to the node.
+**What is left.** The first version of this fix [missed a device that fails every read](read-outage-discards-rows.md).
 
 **Cost.** A start with lost rows reads the file five times. Every start reads the log once more. Neither was measured.
 

@@ -70,21 +70,24 @@ final class RowTableOpener {
     for (int pass = 1; ; pass++) {
       boolean isLastPass = pass == UnreadableBlocks.CONFIRMATION_PASS_COUNT;
       Closer passResources = resources.register(Closer.create());
+      DamagedFileException damage = null;
       try {
         RowTable table = tryOpenTable(passResources, isLastPass);
         if (table != null) {
           deleteDatabase(directory.resolve(FormatOneReader.LOG_FILE_NAME));
           return table;
         }
-        passResources.close();
       } catch (DamagedFileException exception) {
-        passResources.close();
+        damage = exception;
+      }
+      passResources.close();
+      if (damage != null) {
         verifySameLoss(List.of(new KeyRange(ByteString.EMPTY, ByteString.EMPTY)));
-        // Under frequent read errors, every pass can fail at a different read.
-        var unused = unreadableBlocks.findBadSectors(List.of(file));
-        if (isLastPass) {
-          throw new CorruptStoreException(String.valueOf(exception.getMessage()), exception);
-        }
+      }
+      // The passes also agree if the device fails every read, or so many that no pass gets far.
+      var unused = unreadableBlocks.findBadSectors(List.of(file));
+      if (damage != null && isLastPass) {
+        throw new CorruptStoreException(String.valueOf(damage.getMessage()), damage);
       }
     }
   }

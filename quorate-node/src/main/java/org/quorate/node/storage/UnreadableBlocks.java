@@ -4,13 +4,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.quorate.protocol.files.DurableFiles;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,13 +27,25 @@ final class UnreadableBlocks {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(UnreadableBlocks.class);
   private static final int BLOCK_BYTES = PageTable.DISK_PAGE_BYTES;
+  private static final int MAX_PROBE_COUNT = 16;
 
-  /** Reads one block of a file. */
-  interface Reader {
-    Reader DEFAULT =
-        (file, channel, offset) -> channel.read(ByteBuffer.allocate(BLOCK_BYTES), offset);
+  /** Reads one block of a file. A test overrides it to inject errors. */
+  static class Reader {
+    static final Reader DEFAULT = new Reader();
 
-    void readBlock(Path file, FileChannel channel, long offset) throws IOException;
+    void readBlock(Path file, FileChannel channel, long offset) throws IOException {
+      channel.read(ByteBuffer.allocate(BLOCK_BYTES), offset);
+    }
+
+    /** Reads with O_DIRECT, whose option the API of Android lacks. */
+    void readUncachedBlock(Path file, long offset)
+        throws IOException, ReflectiveOperationException {
+      Object direct =
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+      try (FileChannel channel = FileChannel.open(file, (OpenOption) direct)) {
+        readBlock(file, channel, offset);
+      }
+    }
   }
 
   private final Path directory;
@@ -68,13 +82,12 @@ final class UnreadableBlocks {
   /**
    * Returns the indexes of the blocks that fail in every pass, for each file that has one.
    *
-   * @throws IOException if two passes differ, or if no block is readable
+   * @throws IOException if two passes differ, or if the whole device may be failing
    */
   Map<Path, BitSet> findBadSectors(List<Path> files) throws IOException {
     Map<Path, BitSet> first = scanFiles(files);
     for (int pass = 1; pass < CONFIRMATION_PASS_COUNT && !first.isEmpty(); pass++) {
-      // The cached blocks of a lost volume stay readable, but its syncs fail.
-      DurableFiles.syncFile(directory);
+      verifyDeviceIsReadable(first.keySet());
       if (!scanFiles(files).equals(first)) {
         throw createUnstableReadError(first.keySet());
       }
@@ -82,16 +95,39 @@ final class UnreadableBlocks {
     return first;
   }
 
+  /** While a device fails every read, its uncached blocks look like bad sectors in each pass. */
+  private void verifyDeviceIsReadable(Set<Path> failingFiles) throws IOException {
+    Path file = directory.resolve(RowTableOpener.FILE_NAME);
+    IOException error =
+        new IOException(
+            "reads of "
+                + failingFiles
+                + " fail, and no uncached read succeeds; repair the volume, or remove "
+                + directory
+                + " if co-owners have its records");
+    for (long index = 0;
+        index < Math.min(MAX_PROBE_COUNT, Files.size(file) / BLOCK_BYTES);
+        index++) {
+      try {
+        reader.readUncachedBlock(file, index * BLOCK_BYTES);
+        return;
+      } catch (IOException
+          | ReflectiveOperationException
+          | UnsupportedOperationException exception) {
+        error.addSuppressed(exception);
+      }
+    }
+    throw error;
+  }
+
   private Map<Path, BitSet> scanFiles(List<Path> files) throws IOException {
     Map<Path, BitSet> failedIndexesByFile = new HashMap<>();
-    boolean hasReadableBlock = false;
     for (Path file : files) {
       try (FileChannel channel = FileChannel.open(file)) {
         long size = channel.size();
         for (int index = 0; (long) index * BLOCK_BYTES < size; index++) {
           try {
             reader.readBlock(file, channel, (long) index * BLOCK_BYTES);
-            hasReadableBlock = true;
           } catch (ClosedChannelException exception) {
             throw exception;
           } catch (IOException exception) {
@@ -99,9 +135,6 @@ final class UnreadableBlocks {
           }
         }
       }
-    }
-    if (!hasReadableBlock && !failedIndexesByFile.isEmpty()) {
-      throw new IOException("every read of " + files + " fails; the disk is failing");
     }
     return failedIndexesByFile;
   }

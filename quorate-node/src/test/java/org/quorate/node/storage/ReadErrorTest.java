@@ -11,6 +11,8 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ class ReadErrorTest {
   private final ManualLoop loop = new ManualLoop();
   private final FaultyEngine engine = new FaultyEngine();
   private BiPredicate<Path, Long> isBlockFailing = (file, offset) -> false;
+  private boolean isDeviceFailing;
   @TempDir private Path directory;
 
   /** The first store checkpoints every batch, and the second leaves its batches in the log. */
@@ -90,6 +93,31 @@ class ReadErrorTest {
       assertThat(exception).hasMessageContaining(directory.toString());
     }
 
+    engine.isQueryFailing = (sql, arguments) -> false;
+    verifyStoreIsIntact();
+  }
+
+  /** The device fails every read, so the same uncached blocks fail in each pass. */
+  @ParameterizedTest
+  @ValueSource(strings = {"rows.db", "redo-*.log", "sequence"})
+  void readOutageDiscardsNothing(String uncachedGlob) throws IOException {
+    Path uncachedFile = TestFiles.findFile(directory, uncachedGlob);
+    boolean isRowsFile = uncachedFile.endsWith("rows.db");
+    isDeviceFailing = true;
+    isBlockFailing = (file, offset) -> file.equals(uncachedFile) && (offset > 0 || !isRowsFile);
+    engine.isQueryFailing =
+        (sql, arguments) ->
+            isRowsFile
+                && sql.contains("FROM pages")
+                && !arguments.contains(0L)
+                && !Files.exists(directory.resolve("rebuilt.db"));
+
+    assertThatThrownBy(() -> openStorage(1 << 20))
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll(uncachedFile.toString(), "no uncached read succeeds");
+
+    isDeviceFailing = false;
+    isBlockFailing = (file, offset) -> false;
     engine.isQueryFailing = (sql, arguments) -> false;
     verifyStoreIsIntact();
   }
@@ -158,9 +186,21 @@ class ReadErrorTest {
         loop,
         loop,
         RedoLog.Syncer.FDATASYNC,
-        (file, channel, offset) -> {
-          if (isBlockFailing.test(file, offset)) {
-            throw new IOException("Input/output error");
+        new UnreadableBlocks.Reader() {
+          @Override
+          void readBlock(Path file, FileChannel channel, long offset) throws IOException {
+            throwIf(isBlockFailing.test(file, offset));
+          }
+
+          @Override
+          void readUncachedBlock(Path file, long offset) throws IOException {
+            throwIf(isDeviceFailing || isBlockFailing.test(file, offset));
+          }
+
+          private void throwIf(boolean isFailing) throws IOException {
+            if (isFailing) {
+              throw new IOException("Input/output error");
+            }
           }
         },
         () -> {});
