@@ -1,6 +1,6 @@
 # One slow owner delays the resumption of a healthy majority
 
-**Found by** an independent, model-run test of restarts. **Open** for a stale owner on a lossy link.
+**Found by** an independent, model-run test of restarts. **Open** for a stale owner with a lossy link or a slow disk.
 
 **How it showed.** All nodes were killed and restarted. One had `--bandwidth-limit 128K` and writes of 250 KB in flight: nothing
 committed for 122 s with 3 owners, and for 77 s with 7. Or one had a link with 40% loss and lacked 2,000 updates of 20,000 records: 145
@@ -20,6 +20,7 @@ it, beside its own download. In the simulator that takes 94 to 151 s at 20 to 30
 need a durable log of each owner's changes, which was not attempted.
 
 **A timeout, built and removed.** The slow owner counted as silent 10.5 s after a majority with no sign of loss was merged. That
-[lost a commit](resumption-skips-slow-owner.md) of which it had the only copy. The shard now waits again, until the merge ends or an operator stops that node.
+[lost a commit](resumption-skips-slow-owner.md) of which it had the only copy. The shard now waits again, until the merge ends or an operator stops that node, which `status` names.
+A later independent, model-run test showed the same wait, of over 60 s, beside an owner whose disk took 500 ms for each read.
 
 **Tests.** `SlowOwnerResumptionScenarioTest`, of which `resumesWithinBoundBesideStaleOwnerWithLossyLink` is expected to fail.

@@ -61,6 +61,15 @@ record ReplicaStatus(
                 + " the shard has no quorum, run it again.");
       }
       addClosureWarning(replica, status);
+      for (String address : resumer.listSlowOwners(replica)) {
+        status.addWarnings(
+            "The resumption of "
+                + replica
+                + " waits for the rows of "
+                + address
+                + ". Stopping that node ends the wait, and is safe unless another owner has returned"
+                + " from a volume snapshot.");
+      }
       if (replica.getStored().getLostRegionsCount() > 0) {
         status.addWarnings(
             "Damage to the store has removed rows of "

@@ -181,6 +181,8 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     assertThat(List.of(nodeA, nodeB))
         .extracting(node -> getPhase(node, epoch))
         .containsOnly(RolePhase.ROLE_SUSPENDED);
+    assertThat(nodeA.getStatus().getWarningsList())
+        .anyMatch(text -> text.contains("rows of " + nodeC.getHost().getPeer().formatAddress()));
     pages.release();
     verifyRecord(2, "ada");
   }

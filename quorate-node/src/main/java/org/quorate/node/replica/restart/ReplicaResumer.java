@@ -1,8 +1,10 @@
 package org.quorate.node.replica.restart;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -136,6 +138,15 @@ public final class ReplicaResumer {
   /** Returns whether a report of a later epoch has kept {@code replica} from resuming. */
   public boolean isDeferredByReport(Replica replica) {
     return deferredReplicas.contains(replica.getId()) && isReportedSuperseded(replica);
+  }
+
+  /** Returns the addresses of the owners whose slow merges keep {@code replica} from resuming. */
+  public List<String> listSlowOwners(Replica replica) {
+    Attempt attempt = attempts.get(replica.getId());
+    return attempt != null
+            && context.getMonotonicMillis() - attempt.startMillis() > SILENT_OWNER_WAIT_MILLIS
+        ? attempt.merge().listPendingAddresses()
+        : ImmutableList.of();
   }
 
   /** Notes that a co-owner hears a second process with this identity. */

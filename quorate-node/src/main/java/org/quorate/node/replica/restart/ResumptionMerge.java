@@ -1,5 +1,7 @@
 package org.quorate.node.replica.restart;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -54,6 +56,14 @@ final class ResumptionMerge {
    */
   boolean isPulling() {
     return !pullsByOwnerIndex.isEmpty();
+  }
+
+  /** Returns the addresses of the owners whose pulls are running. */
+  List<String> listPendingAddresses() {
+    return Lists.transform(
+        ImmutableList.copyOf(pullsByOwnerIndex.keySet()),
+        index ->
+            context.addresses().resolveAddress(replica.getOwners().get(index)).formatAddress());
   }
 
   /**
