@@ -4,8 +4,8 @@
 
 **How it showed.** Two of three nodes receive at a forwarded address, and send from a second one. A client reaches both, but the shard has one owner after 90 s.
 
-**Cause.** Not traced. The control, in which each router uses one address, passes.
+**Cause.** By reading: `ProbeService` probes only a target on the sender's own IP address, so that a mistaken advertised address directs no datagrams at an unrelated host. The node therefore never counts as reachable. The control, in which each router uses one address, passes.
 
-**Fix to try.** Trace which address the probe of reachability tests.
+**Fix to try.** Probe another address too, at a low rate and with no more bytes than the request has.
 
 **Test.** None. It needs network namespaces with address translation, and a simulated host has one address.
