@@ -2,6 +2,7 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,9 +78,27 @@ final class BusyKeyScenarioTest extends MemberScenario {
   }
 
   @Test
+  void transferCommitsDuringSlowFunctionOfReadOnlyMember() {
+    SimulatedClient reader = cluster.addClient(createMember("eve", "read:deposit/*"));
+    Call read =
+        startTransaction(reader, createFunction(reader, List.of(OTHER_DEPOSIT), 4_000, EMPTY));
+    ada.setTimeout(Duration.ofMillis(3_500));
+
+    // The first transfer causes a rerun, which asks for a longer lock.
+    for (int executionIndex = 0; executionIndex < 2; executionIndex++) {
+      awaitLocks(OTHER_DEPOSIT, 1, nodeA, nodeB, nodeC);
+      assertCommitted(
+          startTransaction(ada, createReadAndCommit(DEPOSIT, createPayment(1, 1).build())));
+      awaitLocks(OTHER_DEPOSIT, 0, nodeA, nodeB, nodeC);
+    }
+
+    assertThat(read.result().isDone()).isFalse();
+  }
+
+  /** Each transfer gives way to the older functions, so it can wait for all of their locks. */
+  @Test
   void transfersCommitAmongSlowFunctionsOfReadOnlyMember() {
     SimulatedClient reader = cluster.addClient(createMember("eve", "read:deposit/*"));
-    ada.setTimeout(Duration.ofSeconds(8));
     List<Call> reads = new ArrayList<>();
     List<TransactionBody> functions = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
@@ -101,7 +120,11 @@ final class BusyKeyScenarioTest extends MemberScenario {
       assertCommitted(call);
     }
 
-    assertThat(auditRecords(List.of(DEPOSIT))).containsValue(createValue(21, "30"));
+    // The reader's commits raise the versions too.
+    assertThat(
+            Maps.transformValues(
+                auditRecords(List.of(DEPOSIT, OTHER_DEPOSIT)), Scenario::parseNumber))
+        .isEqualTo(Map.of(DEPOSIT, 30L, OTHER_DEPOSIT, 90L));
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,14 @@ import org.quorate.testkit.simulation.network.MessageRule;
 
 /** The decision owners write the receipts of orphans in time, on slow links and under faults. */
 class UnpromptedAbortScenarioTest extends ShardedScenario {
+  private static final Predicate<Envelope> PROPOSAL_TO_LEARNER =
+      envelope ->
+          envelope
+              .message()
+              .getRegisterRequest()
+              .getProposal()
+              .getLearner()
+              .equals(envelope.recipient().getPeer().encode());
   private static final int ORPHAN_COUNT = 20;
 
   private final List<Call> orphans = new ArrayList<>();
@@ -82,9 +91,28 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
     assertAllAborted();
   }
 
+  /** Without queries and recoveries, only the copies of the accepts can prompt an announcement. */
   @Test
   void learnerAnnouncesAbortWhoseProposalItHasMissed() {
-    assertThat(countQueriesWhileLearnersMissProposals(createSettings())).isZero();
+    startOrphans();
+    runSeconds(10);
+    List<Envelope> proposals = watchMessages(PROPOSAL_TO_LEARNER);
+    dropMessages(
+        PROPOSAL_TO_LEARNER
+            .or(FROM_NODE.and(OUTCOME_REQUEST))
+            .or(Messages.REGISTER_REQUEST.and(Messages.BALLOT_ZERO.negate())));
+    List<Envelope> announcements = watchMessages(matchMessage(Message::hasOutcomeAnnouncement));
+    runSeconds(SETTLE_BOUND.toSeconds() - 10);
+
+    assertThat(proposals).hasSizeGreaterThanOrEqualTo(ORPHAN_COUNT);
+    for (Envelope proposal : proposals) {
+      long attemptId = proposal.message().getRegisterRequest().getAttemptId();
+      assertThat(announcements)
+          .filteredOn(sent -> sent.message().getOutcomeAnnouncement().getAttemptId() == attemptId)
+          .extracting(Envelope::sender)
+          .contains(proposal.recipient());
+    }
+    assertAllAborted();
   }
 
   @Test
@@ -105,15 +133,7 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
   private int countQueriesWhileLearnersMissProposals(ClusterSettings settings) {
     startOrphans(settings);
     runSeconds(10);
-    MessageRule proposals =
-        dropMessages(
-            envelope ->
-                envelope
-                    .message()
-                    .getRegisterRequest()
-                    .getProposal()
-                    .getLearner()
-                    .equals(envelope.recipient().getPeer().encode()));
+    MessageRule proposals = dropMessages(PROPOSAL_TO_LEARNER);
     List<Envelope> queries =
         watchMessages(FROM_NODE.and(matchMessage(message -> message.hasOutcomeRequest())));
     runSeconds(SETTLE_BOUND.toSeconds() - 10);
