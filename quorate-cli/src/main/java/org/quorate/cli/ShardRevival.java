@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
@@ -46,7 +47,8 @@ record ShardRevival(
       - Commits that a restore or damage has removed from every copy.
       - A transaction with a record or its decision record there may be left half applied, in
         other shards too. Such transactions are listed before the shards open.
-      - Outcomes. An earlier transaction ID of these shards that has none is reported as expired.
+      - Outcomes. An earlier transaction ID of these shards that has none is reported as expired,
+        and its pending writes are discarded.
       Every version in these shards rises, so versions that clients have read no longer match.
       If the missing owners can return, start them instead: their shards then resume with no loss.
       After a revival they set their records aside in files. If they are only cut off and still
@@ -60,13 +62,15 @@ record ShardRevival(
       List<String> failures = new ArrayList<>();
       if (keptBranch == null
           && status.findConflictingBranches().stream()
-              .anyMatch(
-                  branch ->
-                      selectedShard == null
-                          || Shards.overlaps(selectedShard, branch.route().getShard()))) {
+              .anyMatch(branch -> isSelected(branch.route().getShard()))) {
         failures.addAll(TextForms.formatConflicts(status));
       }
-      if (plans.isEmpty() && failures.isEmpty() && status.findPendingRevivals().isEmpty()) {
+      List<Long> closedShards =
+          status.findPendingRevivals().stream()
+              .map(closed -> closed.getRoute().getShard())
+              .filter(this::isSelected)
+              .toList();
+      if (plans.isEmpty() && failures.isEmpty() && closedShards.isEmpty()) {
         if (selectedShard != null) {
           throw new IOException(
               "shard " + TextForms.formatShard(selectedShard) + " has a quorum and is not revived");
@@ -79,8 +83,16 @@ record ShardRevival(
         output.println(
             "With a node's invite, no transaction is listed. Use the full invite to get that list.");
       }
-      List<Long> mergedShards = plans.isEmpty() ? List.of() : confirmPlans(client, plans, failures);
-      failures.addAll(settleShards(client, mergedShards, /* skipsBarrier= */ false));
+      List<RevivalPlan> feasiblePlans = printPlans(client, plans, closedShards, failures);
+      if (!feasiblePlans.isEmpty() || !closedShards.isEmpty()) {
+        confirmation.requireConsent("revive the shards");
+        List<Long> mergedShards =
+            feasiblePlans.isEmpty() ? List.of() : executePlans(client, feasiblePlans, failures);
+        // Another command may have closed further shards since the plan was printed.
+        LongPredicate isApproved =
+            shard -> mergedShards.contains(shard) || closedShards.contains(shard);
+        failures.addAll(settleShards(client, mergedShards, isApproved, /* skipsBarrier= */ false));
+      }
       if (!failures.isEmpty()) {
         throw new IOException("not revived:\n" + String.join("\n", failures));
       }
@@ -96,7 +108,8 @@ record ShardRevival(
         and of those whose decision record is in a shard without a quorum.""");
     confirmation.requireConsent("open the closed shards");
     try (QuorateClient client = QuorateClient.connect(invite)) {
-      List<String> failures = settleShards(client, List.of(), /* skipsBarrier= */ true);
+      List<String> failures =
+          settleShards(client, List.of(), shard -> true, /* skipsBarrier= */ true);
       if (!failures.isEmpty()) {
         throw new IOException(String.join("\n", failures));
       }
@@ -104,9 +117,16 @@ record ShardRevival(
     }
   }
 
-  /** Finishes every pending revival, also of an earlier run, and returns the failures. */
+  private boolean isSelected(long shard) {
+    return selectedShard == null || Shards.overlaps(selectedShard, shard);
+  }
+
+  /** Finishes the pending revivals that {@code isApproved} selects, and returns the failures. */
   private List<String> settleShards(
-      QuorateClient client, List<Long> mergedShards, boolean skipsBarrier) {
+      QuorateClient client,
+      List<Long> mergedShards,
+      LongPredicate isApproved,
+      boolean skipsBarrier) {
     errors.println(
         (skipsBarrier ? "Raising" : "Waiting for the transactions in flight, and then raising")
             + " the versions of the closed shards");
@@ -116,7 +136,10 @@ record ShardRevival(
             .settleShards(
                 client.getNetworkStatus(),
                 new RevivalSettlement.Options(
-                    skipsBarrier, doubtPeriod, list -> InDoubtReport.printReport(list, output)));
+                    isApproved,
+                    skipsBarrier,
+                    doubtPeriod,
+                    list -> InDoubtReport.printReport(list, output)));
     report
         .openedShards()
         .forEach(shard -> output.println("revived shard " + TextForms.formatShard(shard)));
@@ -133,13 +156,23 @@ record ShardRevival(
     return failures;
   }
 
-  /** Prints {@code plans}, executes them with consent, and returns the merged shards. */
-  private List<Long> confirmPlans(
-      QuorateClient client, List<RevivalPlan> plans, List<String> failures) throws IOException {
+  /** Prints what consent would permit, and returns those of {@code plans} that can be executed. */
+  private List<RevivalPlan> printPlans(
+      QuorateClient client, List<RevivalPlan> plans, List<Long> closedShards, List<String> failures)
+      throws IOException {
+    if (plans.isEmpty() && closedShards.isEmpty()) {
+      return List.of();
+    }
     if (!plans.stream().allMatch(RevivalPlan::isNetworkKnown)) {
       throw new IOException("not revived: " + describeFailure(ReviveReply.Result.NETWORK_UNKNOWN));
     }
     plans.forEach(this::printPlan);
+    for (long shard : closedShards) {
+      output.println(
+          "shard "
+              + TextForms.formatShard(shard)
+              + ": an earlier revival has merged it; this opens it");
+    }
     output.println(LOSSES);
     output.println(
         RevocationAdvice.formatAdvice(client.getNetworkStatus().findLatestRevocationMillis()));
@@ -151,11 +184,7 @@ record ShardRevival(
         failures.add(formatName(plan) + ": no copy is left; --create-empty creates it empty");
       }
     }
-    if (approved.isEmpty()) {
-      return List.of();
-    }
-    confirmation.requireConsent("revive the shards");
-    return executePlans(client, approved, failures);
+    return approved;
   }
 
   private List<Long> executePlans(

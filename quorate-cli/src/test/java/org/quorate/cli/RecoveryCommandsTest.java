@@ -36,6 +36,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.ShardStatus;
 import org.quorate.node.ControlFile;
@@ -46,6 +47,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.testkit.cluster.ClusterLayout;
 
 /** The leave and recover commands against embedded nodes with real stores, on loopback. */
@@ -286,6 +288,43 @@ class RecoveryCommandsTest {
     verifyRecords();
     assertThat(runCommand(ExitCodes.SUCCESS, "recover", inviteOption).output())
         .contains("nothing to revive");
+  }
+
+  @Test
+  void opensMergedShardOnlyWithConsentAndIfSelected() throws Exception {
+    startNetwork(12);
+    int[] ports = nodes.stream().mapToInt(QuorateNode::getListenPort).toArray();
+    closeNodes();
+    runCommand(
+        ExitCodes.SUCCESS,
+        "recover",
+        "--data-directory=" + root.resolve("network"),
+        "--keep-invites",
+        "--yes");
+    restartNodes(ports);
+    waitUntil(() -> getStatus().countReachableNodes() == ports.length);
+    List<RevivalPlan> plans = RevivalPlan.createPlans(getStatus());
+    assertThat(plans).hasSizeGreaterThan(1);
+    try (QuorateClient client = QuorateClient.connect(invite)) {
+      assertThat(client.getOperatorCalls().reviveShards(plans))
+          .containsOnly(ReviveReply.Result.DONE);
+    }
+    waitUntil(() -> getStatus().findPendingRevivals().size() == plans.size());
+    String inviteOption = "--invite=" + root.resolve("invite");
+    String prefix = Shards.formatPrefix(plans.get(0).getShard());
+
+    CommandResult plan = runCommand(ExitCodes.ERROR, "recover", inviteOption);
+    assertThat(plan.output()).contains("shard " + prefix + ": an earlier revival", "may be lost");
+    assertThat(plan.errors()).contains("nothing was changed");
+    assertThat(getStatus().findPendingRevivals()).hasSameSizeAs(plans);
+
+    assertThat(
+            runCommand(ExitCodes.SUCCESS, "recover", inviteOption, "--shard=" + prefix, "--yes")
+                .output()
+                .lines()
+                .filter(line -> line.startsWith("revived shard")))
+        .containsExactly("revived shard " + prefix);
+    assertThat(getStatus().findPendingRevivals()).hasSize(plans.size() - 1);
   }
 
   @Test

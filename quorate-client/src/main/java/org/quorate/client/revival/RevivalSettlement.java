@@ -1,6 +1,7 @@
 package org.quorate.client.revival;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
@@ -35,14 +37,18 @@ public final class RevivalSettlement {
   /**
    * The operator's choices.
    *
+   * @param isSelected tells whether to settle a closed shard
    * @param skipsBarrier whether to open the shards although writes may still be on their way
    * @param doubtPeriod the age of the oldest commit to list, or null to derive it from the
    *     survivors
    * @param onListed runs on the event loop before any shard opens, because no later run repeats it
    */
   public record Options(
-      boolean skipsBarrier, @Nullable Duration doubtPeriod, Consumer<InDoubtList> onListed) {
-    public static final Options DEFAULT = new Options(false, null, unused -> {});
+      LongPredicate isSelected,
+      boolean skipsBarrier,
+      @Nullable Duration doubtPeriod,
+      Consumer<InDoubtList> onListed) {
+    public static final Options DEFAULT = new Options(shard -> true, false, null, unused -> {});
   }
 
   /** Co-owners have reconciled a commit that is this much older than their latest one. */
@@ -66,10 +72,17 @@ public final class RevivalSettlement {
     this.status = status;
     this.options = options;
     this.callback = callback;
-    this.closed = status.findPendingRevivals();
+    this.closed =
+        ImmutableList.copyOf(
+            Iterables.filter(
+                status.findPendingRevivals(),
+                pending -> options.isSelected().test(pending.getRoute().getShard())));
   }
 
-  /** Settles the shards that {@code status} shows as closed. Their lost chains have stopped. */
+  /**
+   * Settles the selected shards that {@code status} shows as closed. Their lost chains have
+   * stopped.
+   */
   public static void settleShards(
       PeerContext context,
       NetworkStatus status,

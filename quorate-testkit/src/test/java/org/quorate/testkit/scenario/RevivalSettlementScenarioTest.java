@@ -226,7 +226,8 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
     RevivalReport report =
         operator
             .startSettlement(
-                new RevivalSettlement.Options(/* skipsBarrier= */ true, null, list -> {}))
+                new RevivalSettlement.Options(
+                    shard -> true, /* skipsBarrier= */ true, null, list -> {}))
             .awaitResult();
 
     assertThat(report.openedShards()).containsExactly(plan.getShard());
