@@ -2,6 +2,7 @@
 (* An attempt has chosen COMMIT, and its receipt commits or aborts the ID.   *)
 (* Each decision owner gets any of its messages. The shard is then revived   *)
 (* from any owners, and expires the ID unless it has a receipt.              *)
+(* RevivedAccept has the cases in which a proposal alone keeps the outcome.  *)
 EXTENDS TLC
 
 CONSTANTS
@@ -32,7 +33,7 @@ ReceiptOfDecision ==
 
 Revive(survivors) ==
   /\ merged' = UNION {stored[owner] : owner \in survivors}
-  /\ receipt' = IF merged' \cap {"proposal", "receipt"} # {} THEN outcome
+  /\ receipt' = IF "receipt" \in merged' \/ {"proposal", "decision"} \subseteq merged' THEN outcome
                 ELSE IF "decision" \in merged' THEN ReceiptOfDecision
                 ELSE IF Weakening = "AbortUnknownId" THEN "aborted" ELSE "expired"
   /\ UNCHANGED stored
@@ -43,5 +44,5 @@ Next ==
 
 OutcomeStays == receipt \in {"none", outcome, "expired"}
 
-KnownOutcomeStays == OutcomeStays /\ (receipt = "expired" => isEarlierRelease \/ merged \subseteq {"readLock"})
+KnownOutcomeStays == OutcomeStays /\ (receipt = "expired" => isEarlierRelease \/ merged \subseteq {"readLock", "proposal"})
 =============================================================================

@@ -231,6 +231,11 @@ public final class Records {
         || record.getVersion() == change.getReplace().getExpectedVersion();
   }
 
+  /** Returns whether {@code decision} is a COMMIT whose receipt does not abort its ID. */
+  public static boolean commitsTransaction(Decision decision) {
+    return isCommit(decision) && !decision.getReceipt().getAborted();
+  }
+
   /** Returns the highest timestamp of {@code records}, or 0. */
   public static long findNewestTimestamp(Collection<Record> records) {
     long timestamp = 0;

@@ -71,6 +71,10 @@ final class InDoubtCollector {
     if (context.environment().network().getLocalPrincipal().kind() == Principal.Kind.NODE) {
       omissions.add("every transaction, because only the full invite may list them");
     } else {
+      // A record names only its last writer, so nothing shows whether such a commit exists.
+      omissions.add(
+          "any commit whose outcome is lost and whose surviving keys have all changed again;"
+              + " those keys are listed under their latest commits");
       nodes.stream().filter(NodeStatus::isReachable).forEach(node -> waitingNodes.add(node.peer()));
     }
     startNodes();

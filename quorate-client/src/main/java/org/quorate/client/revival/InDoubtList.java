@@ -6,9 +6,9 @@ import java.util.Set;
 import org.quorate.api.TransactionId;
 
 /**
- * The transactions that a revival may have left half applied: those that hold a lock, and every
- * commit that the survivors may have missed. A receipt names no keys, so the list includes
- * transactions that never touched a lost shard.
+ * The transactions that a revival may have left half applied: those that hold a lock, those of a
+ * closed shard that have no outcome, and every commit that the survivors may have missed. A receipt
+ * names no keys, so the list includes transactions that never touched a lost shard.
  *
  * @param mergedTimestamp the survivors' latest commit timestamp, in the shard where it is lowest
  * @param omissions what the list lacks, each as a noun phrase

@@ -4,10 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableList.toImmutableList;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -237,6 +239,8 @@ public record RevivalPlan(
         }
         configuration
             .setRevivalMillis(Math.max(configuration.getRevivalMillis(), held.getRevivalMillis()))
+            .setMinorityRevivalEpoch(
+                Math.max(configuration.getMinorityRevivalEpoch(), held.getMinorityRevivalEpoch()))
             .setLockWatermarkMillis(
                 Math.max(configuration.getLockWatermarkMillis(), held.getLockWatermarkMillis()))
             .setDeleteWatermarkMillis(
@@ -259,6 +263,11 @@ public record RevivalPlan(
     for (Peer survivor : survivors) {
       missingOwners.removeIf(missing -> missing.publicKey().equals(survivor.publicKey()));
     }
+    if (lostRoute == null
+        || missingOwners.size() >= Shards.getQuorumSize(lostRoute.owners().size())
+        || !hasActivatedMajority(holders, shard)) {
+      configuration.setMinorityRevivalEpoch(configuration.getRoute().getEpoch());
+    }
     return new RevivalPlan(
         configuration.build(),
         lostRoute,
@@ -267,6 +276,28 @@ public record RevivalPlan(
         ImmutableList.copyOf(Lists.transform(diverged, NodeStatus::peer)),
         roleGeneration < 0 && !usesOrphan && generation >= 0,
         generation >= 0 || !status.shards().isEmpty());
+  }
+
+  /**
+   * Returns whether {@code holders} have the complete copies of a majority of one configuration.
+   */
+  private static boolean hasActivatedMajority(List<NodeStatus> holders, long shard) {
+    Multiset<Route> routes = HashMultiset.create();
+    for (NodeStatus holder : holders) {
+      findRoles(holder, shard).stream()
+          .filter(StatusReply.Role::getActivated)
+          .forEach(role -> routes.add(role.getConfiguration().getRoute()));
+    }
+    return containsMajority(routes);
+  }
+
+  /**
+   * Returns whether {@code heldRoutes}, one for each role, has a majority of some route's owners.
+   */
+  static boolean containsMajority(Multiset<Route> heldRoutes) {
+    return Iterables.any(
+        heldRoutes,
+        route -> heldRoutes.count(route) >= Shards.getQuorumSize(route.getOwnersCount()));
   }
 
   private static PendingRevival createPendingRevival(

@@ -189,8 +189,7 @@ public final class RevivalSettlement {
         }
       }
     }
-    return Iterables.any(
-        routes, route -> routes.count(route) >= Shards.getQuorumSize(route.getOwnersCount()));
+    return RevivalPlan.containsMajority(routes);
   }
 
   private void addFailure(Configuration configuration, String cause) {

@@ -26,6 +26,7 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.AbortedReceipts;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
@@ -329,12 +330,14 @@ public final class DecisionOwner {
 
   private static void checkRequest(RegisterRequest request) {
     Proposal proposal = request.getProposal();
+    List<ByteString> conditionKeys = Proposals.removeConditions(proposal).getConditionKeysList();
     checkArgument(
         request.getBallot() > 0 || (request.getBallot() == 0 && request.hasProposal()),
         "invalid ballot %s",
         request.getBallot());
     checkArgument(
-        proposal.getWritesCount() + proposal.getConditionsCount() <= Records.MAX_KEY_COUNT
+        proposal.getWritesCount() + conditionKeys.size() <= Records.MAX_KEY_COUNT
+            && Iterables.all(conditionKeys, key -> key.size() <= Limits.MAX_KEY_BYTES)
             && proposal.getBackupsCount() <= Shards.OWNER_COUNT
             && proposal.getOriginsCount() <= MAX_ORIGIN_COUNT,
         "proposal exceeds a limit");

@@ -3,9 +3,14 @@ package org.quorate.node.decision;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.ConfigurationId;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
@@ -13,6 +18,7 @@ import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.paxos.RegisterCall;
 import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.QuorumOrigin;
@@ -89,14 +95,62 @@ final class Recovery {
     Register adopted = RegisterCall.findHighestAccepted(promises);
     if (adopted != null) {
       context.countEvent("accepted_values_adopted");
-      proposal.setDecision(adopted.getAccepted()).addAllWrites(adopted.getWritesList());
+      proposal
+          .setDecision(adopted.getAccepted())
+          .addAllWrites(adopted.getWritesList())
+          .addAllConditionKeys(adopted.getConditionKeysList());
     }
-    // A member's receipt is delivered like a record.
-    List<KeyChange> writes =
-        ImmutableList.copyOf(
-            Iterables.filter(
-                proposal.getWritesList(),
-                write -> !Keys.isReceiptOf(write.getKey(), transactionId)));
+    if (adopted != null
+        && Records.isCommit(adopted.getAccepted())
+        && Epochs.getGeneration(adopted.getAcceptedEpoch())
+            < Epochs.getGeneration(proposal.getPromiseEpoch())) {
+      checkLostCommit(
+          promises, adopted.getAcceptedEpoch() < promises.get(0).getMinorityRevivalEpoch());
+    } else {
+      deliverAndPropose(promises);
+    }
+  }
+
+  /**
+   * Checks a COMMIT that was accepted before a revival, against what the owners of its keys know.
+   *
+   * @param isMinorityAccept whether lost owners could choose ABANDON without any survivor. The ID
+   *     may then have been refused, so the attempt commits only if an owner shows that it has.
+   */
+  private void checkLostCommit(List<RegisterReply> promises, boolean isMinorityAccept) {
+    Set<ByteString> keys = new LinkedHashSet<>(proposal.getConditionKeysList());
+    listRecordWrites().forEach(write -> keys.add(write.getKey()));
+    keys.remove(Keys.getReceiptKey(transactionId));
+    Consumer<@Nullable Decision> onEvidence =
+        evidence -> {
+          if (evidence != null && Records.isCommit(evidence)) {
+            // A confirmation may have raised the timestamp of the accepted proposal.
+            proposal.setDecision(
+                proposal.getDecision().toBuilder()
+                    .setCommitTimestamp(evidence.getCommitTimestamp()));
+          } else if (evidence != null || isMinorityAccept) {
+            context.countEvent("unproven_commits_abandoned");
+            proposal.setDecision(Records.ABANDON).clearWrites();
+            proposal.clearConditionKeys().addAllConditionKeys(keys);
+          }
+          deliverAndPropose(promises);
+        };
+    if (keys.isEmpty()) {
+      onEvidence.accept(null);
+    } else {
+      startStep(new OutcomeEvidenceQuery(context, createOutcome(), keys, onEvidence));
+    }
+  }
+
+  /** A member's receipt is delivered like a record. */
+  private List<KeyChange> listRecordWrites() {
+    return ImmutableList.copyOf(
+        Iterables.filter(
+            proposal.getWritesList(), write -> !Keys.isReceiptOf(write.getKey(), transactionId)));
+  }
+
+  private void deliverAndPropose(List<RegisterReply> promises) {
+    List<KeyChange> writes = listRecordWrites();
     if (writes.isEmpty()) {
       sendProposal();
     } else {

@@ -12,6 +12,7 @@ import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.transaction.paxos.OutcomeProof;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.Register;
@@ -75,7 +76,9 @@ public final class RegisterAcceptor {
           .setAcceptedEpoch(replica.getId().getEpoch())
           .setAccepted(proposal.getDecision())
           .clearWrites()
-          .addAllWrites(proposal.getWritesList());
+          .addAllWrites(proposal.getWritesList())
+          .clearConditionKeys()
+          .addAllConditionKeys(Proposals.removeConditions(proposal).getConditionKeysList());
       for (KeyChange write : proposal.getWritesList()) {
         if (write.getKey().equals(row.getKey())) {
           // An accept is also the acknowledgement of the receipt's write.
@@ -89,8 +92,12 @@ public final class RegisterAcceptor {
       context.rows().putRegister(row, next.build());
       receiptTimers.ensureTimer(replica, row.getKey());
     }
-    boolean mayBeAdopted = isRecovery && reply.getKind() == RegisterReply.Kind.PROMISED;
-    return reply.setRegister(mayBeAdopted ? next : next.clearWrites()).build();
+    if (isRecovery && reply.getKind() == RegisterReply.Kind.PROMISED) {
+      reply.setMinorityRevivalEpoch(replica.getConfiguration().getMinorityRevivalEpoch());
+    } else {
+      next.clearWrites().clearConditionKeys();
+    }
+    return reply.setRegister(next).build();
   }
 
   /** Gives the accepts in a store of 0.1.0, which have no epoch, the latest that they can have. */

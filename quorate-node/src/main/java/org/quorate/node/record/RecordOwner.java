@@ -116,6 +116,9 @@ public final class RecordOwner {
         .put(Message.BodyCase.VOTE_COPY, decisions::handleVoteCopy)
         .put(Message.BodyCase.REGISTER_COPY, decisions::handleRegisterCopy)
         .put(Message.BodyCase.OUTCOME_REQUEST, decisions::handleOutcomeRequest)
+        .put(
+            Message.BodyCase.OUTCOME_EVIDENCE_REQUEST,
+            new OutcomeEvidenceService(context)::handleRequest)
         .put(Message.BodyCase.READ_REQUEST, reads::handleRequest)
         .put(Message.BodyCase.LIST_REQUEST, listings::handleRequest)
         .put(Message.BodyCase.CHANGE_REQUEST, changes::handleRequest)
@@ -349,6 +352,10 @@ public final class RecordOwner {
     }
     if (Keys.isReceiptKey(row.getKey())) {
       decisions.recordDecision(row, attemptId, decision);
+      if (Records.commitsTransaction(decision)) {
+        // A revival from this owner alone keeps the commit only if more than its accept is durable.
+        context.store().sync(() -> {});
+      }
     } else {
       breaks.settleRegister(row, attemptId);
     }

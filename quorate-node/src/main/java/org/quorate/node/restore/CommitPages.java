@@ -3,6 +3,8 @@ package org.quorate.node.restore;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
+import org.quorate.node.replica.Replica;
+import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.Region;
@@ -15,8 +17,11 @@ import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.CommitListRequest;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Register;
 
-/** Lists this node's locks and recent commits, for the report of a revival. */
+/**
+ * Lists this node's locks, recent commits and IDs without an outcome, for the report of a revival.
+ */
 final class CommitPages {
   private static final int PAGE_ROW_COUNT = 4_096;
   private static final int PAGE_BYTES = 64 * 1024;
@@ -31,14 +36,23 @@ final class CommitPages {
   }
 
   /** Returns the page that {@code request} starts at. */
-  static CommitListReply readPage(RowStore rows, CommitListRequest request) {
+  static CommitListReply readPage(ShardContext context, CommitListRequest request) {
+    RowStore rows = context.rows();
     int period = request.getPeriod();
     long maxEnd = period == Region.RECORD_PERIOD ? findEndOfLocks(rows, request) : request.getEnd();
     Region region = new Region(period, period + 1, request.getStart(), maxEnd);
     CommitPages page = new CommitPages(request);
     long end = rows.getTable().scanPage(region, page::isFull, page::addRecord);
     if (period == Region.RECORD_PERIOD) {
-      rows.getPendingRows(request.getStart(), end).forEach(page::addLocks);
+      for (LiveRow row : rows.getPendingRows(request.getStart(), end)) {
+        page.addLocks(row);
+        Replica replica = context.replicas().findLatestReplica(row.getPosition());
+        if (Keys.isReceiptKey(row.getKey())
+            && replica != null
+            && replica.getConfiguration().hasPendingRevival()) {
+          page.addOpenId(row);
+        }
+      }
     }
     // An ID commits at any time within the retention period, so every period counts.
     int minPeriod =
@@ -51,13 +65,18 @@ final class CommitPages {
         .build();
   }
 
-  /** Returns the position at which the locks from the start of {@code request} exceed a page. */
+  /** Returns the position at which the pending rows of {@code request} exceed a page. */
   private static long findEndOfLocks(RowStore rows, CommitListRequest request) {
     List<LiveRow> pending = rows.getPendingRows(request.getStart(), request.getEnd());
     pending.sort(Comparator.comparingLong(LiveRow::getPosition));
     long byteCount = 0;
     for (LiveRow row : pending) {
       byteCount += (long) row.getLocks().size() * (row.getKey().size() + Keys.TRANSACTION_ID_BYTES);
+      for (Register register : row.getRegisters()) {
+        byteCount +=
+            register.getSerializedSize()
+                + (1L + register.getConditionKeysCount()) * Keys.TRANSACTION_ID_BYTES;
+      }
       if (byteCount > PAGE_BYTES) {
         return row.getPosition() + 1;
       }
@@ -72,6 +91,21 @@ final class CommitPages {
           Keys.isReceiptKey(row.getKey()) ? ByteString.EMPTY : row.getKey(),
           lock.getCommitTimestamp(),
           lock.getAttemptId());
+    }
+  }
+
+  /**
+   * The revival has ended the locks of such an ID, although the lost owners may have committed it.
+   */
+  private void addOpenId(LiveRow row) {
+    ByteString transactionId = Keys.getTransactionId(row.getKey());
+    for (Register register : row.getRegisters()) {
+      addEntry(transactionId, ByteString.EMPTY, 0, register.getAttemptId());
+      for (ByteString key : register.getConditionKeysList()) {
+        if (!Keys.isReceiptKey(key)) {
+          addEntry(transactionId, key, 0, register.getAttemptId());
+        }
+      }
     }
   }
 

@@ -110,8 +110,7 @@ public final class RevivalService {
             sender,
             message,
             Message.newBuilder()
-                .setCommitListReply(
-                    CommitPages.readPage(context.rows(), message.getCommitListRequest())));
+                .setCommitListReply(CommitPages.readPage(context, message.getCommitListRequest())));
   }
 
   private Result requestOpening(Configuration configuration) {

@@ -324,11 +324,13 @@ public final class RowStore {
           .setAcceptedBallot(source.getAcceptedBallot())
           .setAccepted(source.getAccepted())
           .clearWrites()
-          .addAllWrites(source.getWritesList());
+          .addAllWrites(source.getWritesList())
+          .clearConditionKeys()
+          .addAllConditionKeys(source.getConditionKeysList());
     }
     if (merged.getAcceptedEpoch() < merged.getEmptyEpoch()) {
       // A former owner's disk can hold an accept that a later epoch has proven ABANDON without.
-      merged.clearAccepted().clearAcceptedBallot().clearWrites();
+      merged.clearAccepted().clearAcceptedBallot().clearWrites().clearConditionKeys();
     }
     if (source.hasChosen()) {
       merged.setChosen(source.getChosen());

@@ -28,6 +28,7 @@ import org.quorate.protocol.wire.Vote;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
@@ -321,17 +322,13 @@ class LockBreakScenarioTest extends Scenario {
   @Test
   void revivedShardTakesWriteDespiteUnchosenBreak() {
     startCluster(3, createSettings().withoutInvariantChecks());
-    MessageRule probes = dropMessages(PROBE);
-    MessageRule writes = dropMessages(Messages.CHANGE);
+    DiskImage backup = nodeB.captureDisk();
+    dropMessages(PROBE.or(Messages.CHANGE));
     MessageRule accepts = dropMessages(BREAK_ACCEPT.and(Messages.matchRecipients(nodeB, nodeC)));
     Call call = startOrphan();
     awaitMatches(accepts, 2);
     runSeconds(1);
-    nodeB.crash();
-    nodeC.crash();
-    probes.remove();
-    writes.remove();
-    cluster.setBootstrapNodes(List.of(nodeA));
+    replaceMajorityWithBackup(backup);
     runSeconds(15);
 
     recoverShards();
@@ -407,6 +404,7 @@ class LockBreakScenarioTest extends Scenario {
   /** B and C break the lock of the returned call, and A gets only the commits that follow. */
   private Call reviveAfterMissedBreak(int rivalCount) {
     startCluster(3, createSettings().withoutInvariantChecks());
+    DiskImage backup = nodeB.captureDisk();
     SimulatedClient rival = addClient();
     dropMessages(PROBE.or(Messages.CHANGE.and(Messages.matchSenders(rival).negate())));
     dropMessages(
@@ -420,12 +418,10 @@ class LockBreakScenarioTest extends Scenario {
       assertCommitted(startCommit(rival, createBlindPut("rival")));
     }
     waitUntil(() -> NodeState.getStoredRecord(nodeA, KEY).getVersion() == 1 + rivalCount);
-    nodeB.crash();
-    nodeC.crash();
-    removeNetworkFaults();
-    cluster.setBootstrapNodes(List.of(nodeA));
+    replaceMajorityWithBackup(backup);
     runSeconds(15);
     recoverShards();
+    assertThat(cluster.sumCounters()).containsKey("broken_commits_abandoned");
     return call;
   }
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,15 +21,23 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.client.revival.RevivalReport;
+import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
-/** B and C break the lock of an orphan whose COMMIT is chosen, and only A survives. */
+/**
+ * B and C break the lock of an orphan whose COMMIT is chosen, and only A survives. B returns from a
+ * backup that precedes the orphan, so the revival merges a majority and adopts the accepts of A.
+ */
 class LostBreakScenarioTest extends MemberScenario {
   private static final String ORPHAN_KEY = "stock/saw";
   private static final Predicate<Envelope> WRITE =
@@ -56,6 +65,7 @@ class LostBreakScenarioTest extends MemberScenario {
   private Predicate<Envelope> orphanOutcomes = envelope -> false;
 
   private Predicate<Envelope> orphanWrites = WRITE;
+  private DiskImage backup;
 
   @CartesianTest
   void revivalAbandonsOrphanAfterRivals(
@@ -138,14 +148,17 @@ class LostBreakScenarioTest extends MemberScenario {
         startCommit(
             TransactionRequest.newBuilder().put(KEY, "rival").put(rivalKey, "rival").build()));
     runSeconds(1);
-    crashMajority();
+    replaceMajorityWithBackup(backup);
     MessageRule laterWrites =
         dropMessages(isOrphanFirst ? WRITE.and(orphanWrites.negate()) : orphanWrites);
     runSeconds(15);
 
     PendingResult<?> revival = cluster.addClient().startRecovery();
     String firstKey = isOrphanFirst ? ORPHAN_KEY : rivalKey;
-    waitUntil(() -> NodeState.getStoredRecord(nodeA, firstKey).getVersion() > 0);
+    waitUntil(
+        () ->
+            Stream.of(nodeA, nodeB)
+                .anyMatch(node -> NodeState.getStoredRecord(node, firstKey).getVersion() > 0));
     laterWrites.remove();
     revival.awaitResult();
     return Arrays.asList(readValue(KEY), readValue(rivalKey), readValue(ORPHAN_KEY));
@@ -160,8 +173,17 @@ class LostBreakScenarioTest extends MemberScenario {
     dropMessages(Messages.REGISTER_REQUEST.and(matchRecipients(nodeA)));
     assertCommitted(startRival(Rival.ADD, /* version= */ 1));
     runSeconds(1);
+    replaceMajorityWithBackup(backup);
+    MessageRule writes = dropMessages(orphanWrites);
+    runSeconds(15);
 
-    reviveSurvivor();
+    // The lock that lists the break ends before the orphan's write arrives.
+    PendingResult<RevivalReport> revival = cluster.addClient().startRecovery();
+    cluster.waitUntil(() -> writes.getMatchCount() > 0, Duration.ofMinutes(2));
+    waitUntil(
+        () -> cluster.getOwners(KEY).stream().noneMatch(LostBreakScenarioTest::hasSharedLock));
+    writes.remove();
+    assertThat(revival.awaitResult().failures()).isEmpty();
 
     assertThat(readValue(KEY)).isEqualTo("10");
     assertThat(readValue(ORPHAN_KEY)).isNull();
@@ -223,12 +245,18 @@ class LostBreakScenarioTest extends MemberScenario {
         .allMatch(owner -> NodeState.getStoredRecord(owner, KEY).getBrokenLocksCount() == 0);
   }
 
+  private static boolean hasSharedLock(SimulatedNode node) {
+    return NodeState.listStoredRows(node, NodeStore.Table.LOCKS, Keys.encodeKey(KEY)).stream()
+        .anyMatch(row -> row.getLocks(0).getChange().hasAdd());
+  }
+
   private void breakLock(Orphan orphan) {
     breakLock(orphan, /* locksSurvivor= */ false);
   }
 
   private void breakLock(Orphan orphan, boolean locksSurvivor) {
     startCluster(3, createSettings().withoutInvariantChecks());
+    backup = nodeB.captureDisk();
     dropMessages(Messages.PROBE.or(envelope -> orphanWrites.test(envelope)));
     dropMessages(Messages.RENUNCIATION);
     hideBreaksFromSurvivor();
@@ -299,18 +327,11 @@ class LostBreakScenarioTest extends MemberScenario {
 
     assertThat(readValue(KEY)).isEqualTo(expected);
     assertThat(readValue(ORPHAN_KEY)).isNull();
-    assertThat(NodeState.getCount(nodeA, "broken_commits_abandoned")).isPositive();
-  }
-
-  private void crashMajority() {
-    nodeB.crash();
-    nodeC.crash();
-    removeNetworkFaults();
-    cluster.setBootstrapNodes(List.of(nodeA));
+    assertThat(cluster.sumCounters().getOrDefault("broken_commits_abandoned", 0L)).isPositive();
   }
 
   private void reviveSurvivor() {
-    crashMajority();
+    replaceMajorityWithBackup(backup);
     runSeconds(15);
     recoverShards();
   }

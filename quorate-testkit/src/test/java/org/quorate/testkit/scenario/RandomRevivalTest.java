@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,9 +34,11 @@ import org.quorate.client.revival.RevivalReport;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.PendingResult;
@@ -54,6 +57,9 @@ class RandomRevivalTest extends Scenario {
 
   /** The writes and receipts that only lost owners had. No revival can keep those. */
   private final SetMultimap<TransactionId, ByteString> lostKeys = HashMultimap.create();
+
+  /** The IDs whose decision shard was revived from owners of which none had the outcome. */
+  private final Set<TransactionId> lostOutcomeIds = new HashSet<>();
 
   private Random random;
   private LedgerLoad load;
@@ -201,23 +207,35 @@ class RandomRevivalTest extends Scenario {
         lostKeys.put(entry.id(), key);
       }
     }
+    ByteString receiptKey = getReceiptKey(entry.id());
+    List<SimulatedNode> owners = shards.findEntry(receiptKey).orElseThrow().activeOwners();
+    List<SimulatedNode> survivors =
+        owners.stream().filter(owner -> !lostOwners.contains(owner)).toList();
+    if (2 * survivors.size() < owners.size()
+        && survivors.stream()
+            .noneMatch(owner -> hasCommit(owner, receiptKey, Register::getChosen))) {
+      lostOutcomeIds.add(entry.id());
+    }
   }
 
   private static boolean hasWrite(SimulatedNode node, ByteString key, String token) {
-    Record record = NodeState.getStoredRecord(node, key);
     if (Keys.isReceiptKey(key)) {
-      return record.getVersion() > 0
-          || NodeState.listStoredRows(node, NodeStore.Table.REGISTERS, key).stream()
-              .map(row -> row.getRegisters(0))
-              .anyMatch(
-                  register ->
-                      Records.isCommit(register.getAccepted())
-                          || Records.isCommit(register.getChosen()));
+      return hasCommit(node, key, Register::getAccepted)
+          || hasCommit(node, key, Register::getChosen);
     }
+    Record record = NodeState.getStoredRecord(node, key);
     Predicate<MessageLite> hasToken =
         message -> message.toByteString().toStringUtf8().contains(token);
     return hasToken.test(record)
         || NodeState.listStoredRows(node, NodeStore.Table.LOCKS, key).stream().anyMatch(hasToken);
+  }
+
+  /** Returns whether {@code node} has the receipt, or a register with COMMIT in {@code field}. */
+  private static boolean hasCommit(
+      SimulatedNode node, ByteString receiptKey, Function<Register, Decision> field) {
+    return NodeState.getStoredRecord(node, receiptKey).getVersion() > 0
+        || NodeState.listStoredRows(node, NodeStore.Table.REGISTERS, receiptKey).stream()
+            .anyMatch(row -> Records.isCommit(field.apply(row.getRegisters(0))));
   }
 
   /** Reads every key, and asserts that each accepts a write at that version. */
@@ -251,7 +269,9 @@ class RandomRevivalTest extends Scenario {
       assertThat(getCreationMillis(entry.id()))
           .isLessThan(getConfiguration(receiptKey).getRevivalMillis());
     }
-    if (entry.result().isDone()) {
+    // Such an ID may have been refused, so even a reported commit expires, with none of its writes.
+    boolean hasLostOutcome = outcome == Outcome.EXPIRED && lostOutcomeIds.contains(entry.id());
+    if (entry.result().isDone() && !hasLostOutcome) {
       assertThat(entry.result().awaitResult())
           .isNotInstanceOf(
               outcome == Outcome.COMMITTED

@@ -132,6 +132,33 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
   }
 
   @Test
+  void reportsOmissionOfCommitWhoseReceiptIsLostAndWhoseKeyHasChangedAgain() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    Partition partition = cluster.isolatePeers(keyOwners.subList(4, 7));
+    SimulatedClient client = addClient();
+    TransactionRequest.Builder request = TransactionRequest.newBuilder().put(otherKey, "13");
+    TransactionRequest laterRequest = request.build();
+    assertCommitted(
+        startCommit(client, createIdInShardOf(client, KEY), request.put(KEY, "7").build()));
+    Call later = startCommit(client, createRemoteId(client), laterRequest);
+    assertCommitted(later);
+    runSeconds(1);
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    partition.heal();
+    runSeconds(15);
+
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
+
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "10", otherKey, "13"));
+    assertThat(inDoubt.omissions()).singleElement().asString().contains("changed again");
+    assertThat(inDoubt.transactions())
+        .contains(
+            new InDoubtList.Transaction(
+                true, Set.of(later.id()), Set.of(Keys.encodeKey(otherKey))));
+  }
+
+  @Test
   void listsCommitsWithOneTimestampSeparately() {
     startCluster(3);
     SimulatedClient client = addClient();
@@ -179,7 +206,9 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
 
     InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
 
-    assertThat(inDoubt.omissions()).hasSize(1);
+    assertThat(inDoubt.omissions())
+        .filteredOn(omission -> omission.contains("limit"))
+        .containsExactly("the earliest commits, because its limit is 200000");
     assertThat(Iterables.getLast(inDoubt.transactions()).keys()).containsOnly(Keys.encodeKey(KEY));
   }
 

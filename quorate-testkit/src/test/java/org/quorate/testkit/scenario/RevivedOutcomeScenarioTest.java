@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
@@ -8,7 +9,9 @@ import static org.quorate.testkit.scenario.NodeState.listStoredRows;
 
 import com.google.protobuf.ByteString;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +21,9 @@ import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.client.revival.InDoubtList;
 import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
@@ -57,13 +62,38 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
 
   private SimulatedClient client;
   private TransactionId id;
+  private InDoubtList inDoubt;
   private List<SimulatedNode> lostOwners;
 
   @CartesianTest
   void keepsCommit(
-      @CartesianTest.Enum(names = {"ACCEPTED", "CHOSEN", "CHOSEN_AND_LOCK", "RECEIPT"})
-          Evidence first,
+      @CartesianTest.Enum(names = {"CHOSEN", "CHOSEN_AND_LOCK", "RECEIPT"}) Evidence first,
       @CartesianTest.Enum Evidence second) {
+    assertRevivalKeepsCommit(first, second);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CHOSEN", "CHOSEN_AND_LOCK", "RECEIPT"})
+  void keepsCommitBesideAccept(Evidence second) {
+    assertRevivalKeepsCommit(Evidence.ACCEPTED, second);
+  }
+
+  /** The survivors store the same if the lost owners have abandoned the attempt. */
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "LOCK", "ACCEPTED"})
+  void expiresAndListsCommitThatSurvivorsHaveOnlyAccepted(Evidence second) {
+    startWithFilters(Evidence.ACCEPTED, second, /* isMember= */ false);
+    assertCommitted(startCommit(client, id, createBlindPut("new")));
+
+    reviveFrom(Evidence.ACCEPTED, second);
+
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
+    assertThat(inDoubt.transactions())
+        .contains(new InDoubtList.Transaction(false, Set.of(id), Set.of(Keys.encodeKey(KEY))));
+  }
+
+  private void assertRevivalKeepsCommit(Evidence first, Evidence second) {
     startWithFilters(first, second, /* isMember= */ false);
     assertCommitted(startCommit(client, id, createBlindPut("new")));
 
@@ -88,7 +118,7 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
 
     reviveFrom(evidence, Evidence.NONE);
 
-    boolean isLost = evidence == Evidence.NONE || evidence == Evidence.LOCK;
+    boolean isLost = EnumSet.range(Evidence.NONE, Evidence.ACCEPTED).contains(evidence);
     assertThat(resolveOutcome(id)).isEqualTo(isLost ? Outcome.EXPIRED : Outcome.ABORTED);
   }
 
@@ -176,7 +206,7 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
         dropMessages(
             Messages.OUTCOME.and(envelope -> !envelope.sender().equals(envelope.recipient())));
     runSeconds(15);
-    recoverShards();
+    inDoubt = requireNonNull(recoverShards().inDoubt());
     outcomes.remove();
     return receipt;
   }

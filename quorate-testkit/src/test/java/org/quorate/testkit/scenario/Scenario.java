@@ -46,6 +46,7 @@ import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -438,6 +439,22 @@ abstract class Scenario {
 
   static void assertUnreadable(SimulatedClient client) {
     assertThat(client.startSnapshot(List.of(KEY)).awaitResult()).isEmpty();
+  }
+
+  /**
+   * Ends the network faults, crashes C, and restarts B from the restored {@code backup}. A revival
+   * then merges a majority of three owners, so it adopts the accepts of A.
+   */
+  final void replaceMajorityWithBackup(DiskImage backup) {
+    nodeC.crash();
+    nodeB.restoreFiles(backup);
+    removeNetworkFaults();
+    // A copy from A to B would invalidate a fence, and the revival would have to be repeated.
+    dropMessages(
+        Messages.matchMessage(Message::hasStageRequest)
+            .and(envelope -> !envelope.sender().equals(envelope.recipient())));
+    nodeB.start();
+    cluster.setBootstrapNodes(List.of(nodeA));
   }
 
   /** Revives and opens every shard that has no quorum. */

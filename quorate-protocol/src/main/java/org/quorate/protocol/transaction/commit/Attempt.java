@@ -486,13 +486,19 @@ public final class Attempt implements RegisterCall.Listener {
       // The learner knows only the owners that have a change, and a voted key's next vote is faster
       // once the lock is gone.
       boolean isCommit = Records.isCommit(outcome.getDecision());
-      announceOutcome(
-          outcome, isCommit ? requireNonNull(writes).getWriteSet().getVotedKeys() : requestedKeys);
-      if (isCommit && context.isWideArea() && !owners.getLearner().isEmpty()) {
-        // After a loss burst the learner would have to recover the attempt.
-        context.send(
-            Peer.decode(owners.getLearner()),
-            Message.newBuilder().setOutcomeAnnouncement(createAnnouncement(outcome)));
+      Set<ByteString> keys =
+          isCommit ? requireNonNull(writes).getWriteSet().getVotedKeys() : requestedKeys;
+      if (Records.commitsTransaction(outcome.getDecision())) {
+        // If the learner is lost, a revival needs a survivor with the COMMIT.
+        announceOutcome(outcome, Sets.union(keys, ImmutableSet.of(receiptKey)));
+      } else {
+        announceOutcome(outcome, keys);
+        if (isCommit && context.isWideArea() && !owners.getLearner().isEmpty()) {
+          // After a loss burst the learner would have to recover the attempt.
+          context.send(
+              Peer.decode(owners.getLearner()),
+              Message.newBuilder().setOutcomeAnnouncement(createAnnouncement(outcome)));
+        }
       }
     }
     listener.handleOutcome(outcome, failure);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.transaction.paxos.OutcomeProof;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.transaction.paxos.RegisterCall;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.Register;
@@ -107,7 +108,7 @@ final class Proposer {
 
   private void sendUnconditionalProposal(long ballot, long timestamp) {
     WriteSet writeSet = requireNonNull(attempt.getWrites()).getWriteSet();
-    sendProposal(ballot, writeSet.createProposal(timestamp).clearConditions());
+    sendProposal(ballot, Proposals.removeConditions(writeSet.createProposal(timestamp).build()));
   }
 
   private void sendProposal(long ballot, Proposal.Builder proposal) {

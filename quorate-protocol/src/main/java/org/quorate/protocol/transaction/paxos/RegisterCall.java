@@ -70,7 +70,7 @@ public final class RegisterCall extends QuorumCall<RegisterReply> {
    */
   public void removeConditions(Set<QuorumOrigin> origins) {
     request.setProposal(
-        request.getProposal().toBuilder().clearConditions().clearOrigins().addAllOrigins(origins));
+        Proposals.removeConditions(request.getProposal()).clearOrigins().addAllOrigins(origins));
   }
 
   @Override

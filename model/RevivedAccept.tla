@@ -1,0 +1,64 @@
+---------------------------- MODULE RevivedAccept ----------------------------
+(* One attempt's register chooses COMMIT or ABANDON. Its shard is then        *)
+(* revived from any owners, who may have accepted COMMIT without an outcome.  *)
+EXTENDS Integers, FiniteSets, TLC
+
+CONSTANTS Owners, Weakening
+
+Symmetry == Permutations(Owners)
+Quorums == {owners \in SUBSET Owners : 2 * Cardinality(owners) > Cardinality(Owners)}
+
+VARIABLES accepted, \* by each decision owner: "none", "commit", or "abandon" at a higher ballot
+          chosen,   \* by the lost chain
+          informed, \* the decision owners that have stored that outcome
+          evidence, \* the outcome that the owners of the attempt's keys can still show
+          survivors,
+          result    \* of the revived shard
+
+Init ==
+  /\ accepted = [owner \in Owners |-> "none"] /\ chosen = "none" /\ informed = {}
+  /\ evidence = "none" /\ survivors = {} /\ result = "none"
+
+AcceptCommit(owner) ==
+  /\ accepted[owner] = "none"
+  /\ accepted' = [accepted EXCEPT ![owner] = "commit"]
+  /\ chosen' = IF {other \in Owners : accepted'[other] = "commit"} \in Quorums THEN "commit" ELSE chosen
+  /\ UNCHANGED <<informed, evidence>>
+
+ChooseAbandon(quorum) ==
+  /\ \A owner \in quorum : accepted[owner] = "none"
+  /\ accepted' = [owner \in Owners |-> IF owner \in quorum THEN "abandon" ELSE accepted[owner]]
+  /\ chosen' = "abandon" /\ UNCHANGED <<informed, evidence>>
+
+(* Later commits and restarts erase the evidence. *)
+AnnounceOutcome ==
+  /\ chosen # "none" /\ informed' \in {informed \cup {owner} : owner \in Owners} \cup {informed}
+  /\ evidence' \in {chosen, "none"} /\ UNCHANGED <<accepted, chosen>>
+
+TrustsAccept(owners) ==
+  CASE Weakening = "TrustMinorityAccept" -> TRUE
+    [] Weakening = "DistrustMajorityAccept" -> FALSE
+    [] OTHER -> owners \in Quorums
+
+Revive(owners) ==
+  LET values == {accepted[owner] : owner \in owners}
+  IN /\ survivors' = owners /\ UNCHANGED <<accepted, chosen, informed, evidence>>
+     /\ result' = IF owners \cap informed # {} THEN chosen
+                  ELSE IF "abandon" \in values \/ "commit" \notin values THEN "abandon"
+                  ELSE IF evidence # "none" /\ Weakening # "IgnoreEvidence" THEN evidence
+                  ELSE IF TrustsAccept(owners) THEN "commit" ELSE "abandon"
+
+Next ==
+  /\ result = "none"
+  /\ \/ /\ (\E owner \in Owners : AcceptCommit(owner)) \/ (\E quorum \in Quorums : ChooseAbandon(quorum))
+           \/ AnnounceOutcome
+        /\ UNCHANGED <<survivors, result>>
+     \/ \E owners \in SUBSET Owners : Revive(owners)
+
+AbandonStays == chosen = "abandon" => result # "commit"
+
+KnownCommitStays ==
+  (chosen = "commit" /\ result = "abandon") =>
+    /\ survivors \notin Quorums /\ survivors \cap informed = {}
+    /\ evidence = "none" \/ \A owner \in survivors : accepted[owner] = "none"
+=============================================================================

@@ -1,0 +1,70 @@
+package org.quorate.node.record;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.replica.Replica;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.OutcomeEvidenceReply;
+import org.quorate.protocol.wire.OutcomeEvidenceRequest;
+import org.quorate.protocol.wire.Record;
+
+/** Tells a revived decision shard what this owner's rows and cache show of an attempt's outcome. */
+final class OutcomeEvidenceService {
+  private final OwnerContext context;
+
+  OutcomeEvidenceService(OwnerContext context) {
+    this.context = context;
+  }
+
+  void handleRequest(Peer sender, Message message) {
+    OutcomeEvidenceRequest request = message.getOutcomeEvidenceRequest();
+    checkArgument(
+        request.getAttemptId() != 0
+            && request.getCommitTimestamp() > 0
+            && request.getEntriesCount() <= Records.MAX_KEY_COUNT,
+        "malformed evidence request: attempt_id %s, commit_timestamp %s, %s entries",
+        request.getAttemptId(),
+        request.getCommitTimestamp(),
+        request.getEntriesCount());
+    OutcomeEvidenceReply.Builder reply = OutcomeEvidenceReply.newBuilder();
+    for (OutcomeEvidenceRequest.Entry entry : request.getEntriesList()) {
+      long position = context.rows().getPosition(entry.getKey());
+      Replica replica =
+          context.gate().admitRequest(sender, message, entry.getKey(), position, entry.getEpoch());
+      if (replica == null) {
+        continue;
+      }
+      OutcomeEvidenceReply.Entry.Builder answer =
+          OutcomeEvidenceReply.Entry.newBuilder()
+              .setKey(entry.getKey())
+              .setVoter(replica.getVoter());
+      Decision decision = findDecision(context.rows().getRow(entry.getKey(), position), request);
+      reply.addEntries(decision == null ? answer : answer.setDecision(decision));
+    }
+    if (reply.getEntriesCount() > 0) {
+      context
+          .peer()
+          .sendReply(sender, message, Message.newBuilder().setOutcomeEvidenceReply(reply));
+    }
+  }
+
+  private @Nullable Decision findDecision(LiveRow row, OutcomeEvidenceRequest request) {
+    Record record = row.getRecord();
+    // After a guarded update, only the timestamp identifies the attempt.
+    if (record.getWriter() == request.getAttemptId()
+        || (record.getWriter() == 0 && record.getTimestamp() == request.getCommitTimestamp())) {
+      return Records.createCommit(record.getTimestamp());
+    }
+    RecordLock lock = row.getLock(request.getAttemptId());
+    return lock != null && lock.isCommitted()
+        ? Records.createCommit(lock.getCommitTimestamp())
+        : context.recentDecisions().get(request.getAttemptId());
+  }
+}

@@ -1,0 +1,235 @@
+package org.quorate.testkit.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.client.revival.InDoubtList;
+import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.MessageRule;
+
+/** The survivors of a decision shard have accepted a COMMIT, and do not know its outcome. */
+class RevivedAcceptScenarioTest extends ShardedScenario {
+  /** What the owners of {@link #otherKey} keep of a commit that they have applied. */
+  enum Evidence {
+    WRITER_OF_READ_LOCKED_KEY,
+    WRITER_OF_VOTED_KEY,
+    TIMESTAMP_OF_GUARDED_UPDATE,
+    CACHED_DECISION
+  }
+
+  @Test
+  void expiresAndListsIdThatLostMajorityHasAborted() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    Call call =
+        startMinorityAccept(
+            client, client.createPortableTransactionId(), List.of(nodeC), List.of(nodeA, nodeB));
+    nodeC.crash();
+    removeNetworkFaults();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    nodeA.crash();
+    nodeB.crash();
+    runSeconds(1);
+    nodeC.start();
+    cluster.setBootstrapNodes(List.of(nodeC));
+    runSeconds(15);
+
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
+
+    assertThat(startCommit(addClient(), call.id(), createBlindPut("7")).awaitResult())
+        .isInstanceOf(TransactionResult.Expired.class);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
+    assertThat(inDoubt.transactions())
+        .contains(
+            new InDoubtList.Transaction(false, Set.of(call.id()), Set.of(Keys.encodeKey(KEY))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiresIdWhoseLocksWereReleased(boolean clearsCachedDecisions) {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    List<SimulatedNode> lostOwners = decisionOwners.subList(1, 7);
+    Call call = abandonBesideAcceptors(decisionOwners.subList(0, 1), lostOwners);
+    lostOwners.forEach(SimulatedNode::crash);
+    if (clearsCachedDecisions) {
+      restartOwners(keyOwners);
+    }
+    decisionOwners.get(0).start();
+    runSeconds(15);
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "rival");
+  }
+
+  /** The restored stores are a majority, and precede the ABANDON. */
+  @Test
+  void expiresIdThatWasAbandonedAfterBackup() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    List<SimulatedNode> others = decisionOwners.subList(1, 7);
+    var disks = others.stream().map(SimulatedNode::captureDisk).toList();
+    Call call = abandonBesideAcceptors(decisionOwners.subList(0, 1), others);
+    others.forEach(SimulatedNode::crash);
+    decisionOwners.get(0).restoreFiles(decisionOwners.get(0).captureDisk());
+    for (int index = 0; index < 3; index++) {
+      others.get(index).restoreFiles(disks.get(index));
+    }
+    decisionOwners.subList(0, 4).forEach(SimulatedNode::start);
+    runSeconds(15);
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void completesCommitThatOtherShardHasApplied(Evidence evidence) {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    List<SimulatedNode> survivors = decisionOwners.subList(4, 7);
+    dropMessages(Messages.ANNOUNCEMENT.and(matchRecipients(survivors)));
+    dropMessages(Messages.OUTCOME.and(matchRecipients(keyOwners)));
+    // The survivors get the proposal even if the other owners are a quorum of backups.
+    MessageRule proposals =
+        dropMessages(Messages.REGISTER_REQUEST.and(matchRecipients(decisionOwners.subList(0, 3))));
+    TransactionRequest.Builder request = TransactionRequest.newBuilder().put(KEY, "7");
+    switch (evidence) {
+      case WRITER_OF_VOTED_KEY -> request.expect(KEY, 1).expect(otherKey, 1).put(otherKey, "13");
+      case TIMESTAMP_OF_GUARDED_UPDATE -> request.expect(KEY, 1).add(otherKey, 3, 0, 100);
+      default -> request.put(otherKey, "13");
+    }
+    SimulatedClient client = addClient();
+    Call call = startCommit(client, createRemoteId(client), request.build());
+    assertCommitted(call);
+    proposals.remove();
+    waitUntil(
+        () ->
+            otherOwners.stream()
+                .allMatch(node -> getStoredRecord(node, otherKey).getVersion() == 2));
+    client.crash();
+    decisionOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    runSeconds(1);
+    removeNetworkFaults();
+    assertThat(survivors).allMatch(node -> hasOnlyAccepted(node, call.id()));
+    if (evidence == Evidence.CACHED_DECISION) {
+      SimulatedClient writer = addClient();
+      assertCommitted(
+          startCommit(
+              writer,
+              createIdInShardOf(writer, otherKey),
+              TransactionRequest.newBuilder().put(otherKey, "13").build()));
+    } else {
+      restartOwners(otherOwners);
+    }
+    runSeconds(15);
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
+  }
+
+  @Test
+  void keepsUnannouncedCommitAcrossMoveOfAllStores() {
+    startCluster(3);
+    dropMessages(Messages.ANNOUNCEMENT.or(Messages.RECOVERY));
+    Call call = startCommit(createBlindPut("7"));
+    assertCommitted(call);
+    call.client().crash();
+    assertThat(cluster.getNodes()).noneMatch(node -> getStoredRecord(node, KEY).getVersion() > 1);
+    cluster.getNodes().forEach(node -> node.restoreFiles(node.captureDisk()));
+    runSeconds(1);
+    removeNetworkFaults();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(30);
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+    verifyRecord(getFloor() + 2, "7");
+  }
+
+  /**
+   * No node tells the survivor the outcome, as if the learner were lost before its announcement.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void keepsCommitThatOnlyCoordinatorHasAnnounced(int survivorIndex) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedNode survivor = cluster.getNodes().get(survivorIndex);
+    cluster.setBootstrapNodes(List.of(survivor));
+    SimulatedClient client = addClient();
+    dropMessages(Messages.FROM_NODE.and(Messages.ANNOUNCEMENT));
+    Call call = startCommit(client, createBlindPut("7"));
+    assertCommitted(call);
+    cluster.getNodes().stream()
+        .filter(node -> !node.equals(survivor))
+        .forEach(SimulatedNode::crash);
+    runSeconds(15);
+    removeNetworkFaults();
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "7");
+  }
+
+  /** Stops {@code acceptors}, and has a rival commit once {@code others} have chosen ABANDON. */
+  private Call abandonBesideAcceptors(List<SimulatedNode> acceptors, List<SimulatedNode> others) {
+    SimulatedClient client = addClient();
+    Call call = startMinorityAccept(client, createRemoteId(client), acceptors, others);
+    acceptors.forEach(SimulatedNode::crash);
+    removeNetworkFaults();
+    dropMessages(Messages.ELECTION.and(matchRecipients(decisionOwners)));
+    SimulatedClient rival = addClient();
+    assertCommitted(startCommit(rival, createIdInShardOf(rival, KEY), createCheckedPut("rival")));
+    removeNetworkFaults();
+    return call;
+  }
+
+  /** Starts a put whose proposal reaches only {@code acceptors}, and crashes {@code client}. */
+  private Call startMinorityAccept(
+      SimulatedClient client,
+      TransactionId id,
+      List<SimulatedNode> acceptors,
+      List<SimulatedNode> others) {
+    dropMessages(Messages.RECOVERY);
+    dropMessages(matchSenders(client).and(Messages.REGISTER_REQUEST).and(matchRecipients(others)));
+    Call call = startCommit(client, id, createBlindPut("7"));
+    waitUntil(() -> acceptors.stream().allMatch(node -> hasOnlyAccepted(node, id)));
+    client.crash();
+    runSeconds(1);
+    return call;
+  }
+
+  private static boolean hasOnlyAccepted(SimulatedNode node, TransactionId id) {
+    return NodeState.listStoredRows(node, NodeStore.Table.REGISTERS, getReceiptKey(id)).stream()
+        .map(row -> row.getRegisters(0))
+        .anyMatch(register -> Records.isCommit(register.getAccepted()) && !register.hasChosen());
+  }
+
+  private void restartOwners(List<SimulatedNode> owners) {
+    owners.forEach(SimulatedNode::restart);
+    runSeconds(30);
+  }
+}
