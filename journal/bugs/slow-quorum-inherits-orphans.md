@@ -35,7 +35,7 @@ would limit its shards, or one message would have to abort many IDs. Neither was
 
 **Tests.** In `OrphanOverloadScenarioTest`, `settlesOrphansAfterFastOwnerFails` is expected to fail; its control, without the failure, has no late ID.
 `resolvesIdsAndWritesLockedRecordsDuringBacklog` and `recoversAwaitedLockBeforeOlderLocks` cover the fix.
-The first requires all 40 writes to commit. Its seed has done so since overloaded owners [start no break](../lock-breaks.md#overload).
-That may be chance: before there were breaks, only 2 of 6 seeds did.
+The first required all 40 writes to commit, which its seed did by chance: a change that adds three messages to each commit left 39, with 2 of 5 seeds.
+It now permits 2 refusals as `unavailable`, whose repetitions must commit. `refusesNoWriteDuringBacklog` keeps the strict form as an expected failure.
 
 **Open conditions.** An owner fails while thousands of IDs have no outcome, and the remaining quorum needs a node that is many times slower. The IDs that nobody asks for settle late, and some writes to their keys are refused.

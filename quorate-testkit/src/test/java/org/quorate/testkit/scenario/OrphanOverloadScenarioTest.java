@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -14,11 +16,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
+import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testing.KnownBugError;
+import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -74,20 +78,41 @@ class OrphanOverloadScenarioTest extends Scenario {
     KnownBugError.throwIf(!unsettledHosts.isEmpty());
   }
 
+  /** A write whose quorum is silent for 5 s is refused, and the app repeats it once. */
   @Test
   void resolvesIdsAndWritesLockedRecordsDuringBacklog() {
-    startOrphansBesideSlowOwner();
+    List<TransactionRequest> refusedRequests = writeDuringBacklog(createSettings());
+
+    assertThat(refusedRequests).hasSizeLessThanOrEqualTo(2);
+    refusedRequests.forEach(request -> assertCommitted(startCommit(request)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-quorum-inherits-orphans", withExceptions = KnownBugError.class)
+  void refusesNoWriteDuringBacklog() {
+    for (long seed = 1; seed <= 8; seed++) {
+      orphanIds.clear();
+      KnownBugError.throwIf(!writeDuringBacklog(ClusterSettings.createDefault(seed)).isEmpty());
+    }
+  }
+
+  /** Resolves 40 IDs and writes 40 locked keys. Returns the requests that were unavailable. */
+  private List<TransactionRequest> writeDuringBacklog(ClusterSettings settings) {
+    startOrphansBesideSlowOwner(settings);
     cluster.getNodes().get(0).crash();
     List<PendingResult<Outcome>> outcomes = new ArrayList<>();
-    List<Call> writes = new ArrayList<>();
+    Map<Call, TransactionRequest> requestsByCall = new LinkedHashMap<>();
 
     for (int index = ORPHAN_COUNT - 1; index > 0; index -= 75) {
       outcomes.add(cluster.addClient().startResolveOutcome(orphanIds.get(index)));
-      writes.add(startCommit(createPutOfOrphanKey(index - 1)));
+      TransactionRequest request = createPutOfOrphanKey(index - 1);
+      requestsByCall.put(startCommit(request), request);
     }
 
     assertThat(outcomes).extracting(PendingResult::awaitResult).containsOnly(Outcome.ABORTED);
-    assertThat(writes).filteredOn(write -> write.awaitResult().isCommitted()).hasSize(40);
+    requestsByCall.keySet().removeIf(write -> write.awaitResult().isCommitted());
+    requestsByCall.keySet().forEach(write -> assertRefused(write, RefusalReason.UNAVAILABLE));
+    return List.copyOf(requestsByCall.values());
   }
 
   @Test
@@ -116,7 +141,11 @@ class OrphanOverloadScenarioTest extends Scenario {
   }
 
   private void startOrphansBesideSlowOwner() {
-    startClusterWithSlowLinks();
+    startOrphansBesideSlowOwner(createSettings());
+  }
+
+  private void startOrphansBesideSlowOwner(ClusterSettings settings) {
+    startClusterWithSlowLinks(settings);
     List<SimulatedClient> clients = addClients(ORPHAN_COUNT);
     writer = addClient();
     cluster.setCpuSlowdowns(List.of(1.0, 1.0, CPU_SLOWDOWN));
@@ -127,15 +156,15 @@ class OrphanOverloadScenarioTest extends Scenario {
     runSeconds(1);
   }
 
-  private void startClusterWithSlowLinks() {
+  private void startClusterWithSlowLinks(ClusterSettings settings) {
     startCluster(
         3,
-        createSettings()
-            .withLinks(LinkModel.createUniform(Duration.ofMillis(250), Duration.ofMillis(300))));
+        settings.withLinks(
+            LinkModel.createUniform(Duration.ofMillis(250), Duration.ofMillis(300))));
   }
 
   private long countLateOrphans(Duration startInterval, boolean needsRecovery) {
-    startClusterWithSlowLinks();
+    startClusterWithSlowLinks(createSettings());
     List<SimulatedClient> clients = addClients(ORPHAN_COUNT);
     List<Envelope> grants = watchMessages(Messages.matchVote(Vote.Kind.GRANTED));
     if (needsRecovery) {
