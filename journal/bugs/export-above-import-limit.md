@@ -10,7 +10,7 @@ the store.
 **Fix.** The two limits are one, the higher. Lowering the limit of commits would have frozen records
 that released versions have imported.
 
-**Cost.** A write may now ask for a version that few or no commits can follow. A record that release
-0.1.0 has set above the limit still makes `import` reject its line.
+**Cost.** A write may now ask for a version that few or no commits can follow. For a record that release
+0.1.0 has set above the limit, see [old-version-blocks-import](old-version-blocks-import.md).
 
 **Test.** `ImportExportTest#importsExportOfRecordThatCommitsHaveRaisedAboveItsImportedVersion`.

@@ -1,11 +1,13 @@
-# A version that 0.1.0 has set above the limit blocks an import
+# A version of release 0.1.0 made an export unusable
 
-**Open.** Found by a model-run reading of the docs and the journal.
+Found by reading; [export-above-import-limit](export-above-import-limit.md) listed it as a cost.
 
-**How it showed.** `import` rejects a whole export if one record has a version above `Limits.MAX_IMPORTED_VERSION`.
+**Symptom.** Release 0.1.0 let a write ask for a version above 2^62 + 2^61 + 1. One such record made `import` reject the whole export.
 
-**Cause.** Release 0.1.0 permitted such versions, and [the limit](export-above-import-limit.md) applies to every line.
+**Cause.** The limit for new input also applied to exports.
 
-**Fix to try.** Import such a record as it is, where writes to it are refused as `VERSION_EXHAUSTED`.
+**Fix.** The import gives such a record the highest version. A line outside an export is still bad input.
 
-**Test.** `ImportExportTest#importsVersionThatOnlyFirstReleasePermitted` is expected to fail.
+**Cost.** That record's version is lower in the new network. No commit can follow it in either.
+
+**Test.** `ImportExportTest#importsVersionThatOnlyFirstReleasePermitted`.

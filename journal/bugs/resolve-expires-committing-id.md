@@ -11,7 +11,7 @@ for a lock on the receipt whose commit was chosen.
 
 **Cost.** One snapshot for each expired result. The time was not measured.
 
-**Limit.** A member may not read a snapshot of another principal's receipt. Its resolution of an ID
-without the network's tag therefore still does not wait. This follows from the code and has no test.
+A member could at first not read a snapshot of another principal's receipt, so its resolution did not wait (`member-resolve-does-not-wait`).
+Since 0.3.0 it may if the ID is expired. The test covers both kinds of resolver, and a mutation removes that permission.
 
 **Test.** `TransactionIdScenarioTest#resolutionAfterImportWaitsForCommitThatIsNotApplied`.

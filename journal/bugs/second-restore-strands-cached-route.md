@@ -1,11 +1,13 @@
-# After a second restore, a cached route fails every command
+# After a second restore, every command with a state directory failed
 
-**Open.** Found by an independent, model-run test.
+Found by an independent, model-run test of the recovery tools.
 
-**How it showed.** One backup is restored and revived twice with `--keep-invites`. Each command whose `--state-directory` has the first revival's route is then unavailable, until `routes-*` is deleted. A running client recovers after one failed call.
+**Symptom.** One backup was restored and revived twice. Each command that had stored the first revival's route was `unavailable`.
 
-**Cause.** The two revivals conflict, and `RouteCache` leaves a cached one only once its shard is silent. The call ends at that moment, and the next process loads the old route.
+**Cause.** The two revivals conflict, and a client left the cached one after 8 s of silence. A read stalls at the same time, and the next process started with the old route and no silence.
 
-**Fix to try.** Continue the call with the new route, and store that route.
+**Fix.** The client leaves it after 4 s, so the same call succeeds and stores the new route.
 
-**Test.** `RestoredBackupScenarioTest#firstReadAfterSecondRestoreLeavesCachedRoute` is expected to fail. It shows the first failed call of a running client.
+**Cost.** A client that hears of both revivals changes sides after a shorter outage. A process whose calls all time out within about 5 s still keeps the old route.
+
+**Test.** `RestoredBackupScenarioTest#firstReadAfterSecondRestoreLeavesCachedRoute`.

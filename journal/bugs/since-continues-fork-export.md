@@ -9,15 +9,12 @@
 **Fix.** The summary lists the origin of each pin: shard, epoch, branch, and whether an owner had resumed its role. `ExportBase` refuses an increment unless
 each of its pins descends from every origin that it overlaps. A partial increment passes on its base's origins for the shards that it lacks.
 The origins follow the [restore IDs](since-chain-crosses-restore.md) in the `network` field, so the file format and `ExportSummary` keep their fields.
-An export of an earlier release lists none, and is accepted as before.
+An export of an earlier release lists none, and is refused.
 
-Resumed owners have no branch of their own before their first handoff. Locks of such owners count only in their epoch, but that rule would end a chain of exports at an ordinary
-restart. A later route therefore counts too if it lists a resumption of that epoch, proposed at most 10 s before the export's timestamp or after it.
+At first, resumed owners served before they had a branch of their own, and their export passed if the network had resumed the same epoch within 10 s (`since-accepts-fork-export`).
+They now only elect their successor, so every export names a branch. `refusesChangesSinceExportOfConcurrentResumption` forces that case, and it passed with no further change.
 
 **Cost.** By the encoding, 8 to 35 characters for each shard in the last line. `network` now differs between exports of one network.
-An export of resumed owners is refused as a base if their first handoff lists no resumption, or an older one.
-
-**Left.** The export of a fork before its first handoff passes if the network has resumed the same epoch within that time. So does a fork's export from an earlier release.
 
 **Tests.** `ForkedReadScenarioTest.incrementalExportDoesNotContinueExportOfFork`, `ExportChainScenarioTest`, and three mutations.
 

@@ -1,11 +1,11 @@
-# An upgraded network of one node cannot be restored on one node
+# A network of one node could not be restored on one node
 
-**Open.** Found by an independent, model-run test.
+Found by an independent, model-run test of upgrades and backups.
 
-**How it showed.** A one-node network of 0.1.0 is upgraded and exported. `init --restore` refuses `--single-node`. Without that option every import fails, because the network waits for three nodes.
+**Symptom.** The restore of an upgraded network of 0.1.0 waited for three nodes, and `init --restore` refused `--single-node`.
 
-**Cause.** The genesis of 0.1.0 has no `single_node`, and a restore keeps the genesis that the issued invites contain.
+**Cause.** The option is a genesis parameter, which 0.1.0 lacked, and a restore refused every such option because issued invites contain them.
 
-**Fix to try.** Accept `--single-node` in a restore, and store it in the first route.
+**Fix.** Only the first node acts on this one, so `init --restore` takes it. That also serves a network that has shrunk to one node. It costs nothing.
 
-**Test.** `RestoreTest#restoresOnOneNodeWithoutSingleNodeInGenesis` is expected to fail.
+**Test.** `RestoreTest#restoresOnOneNodeWithoutSingleNodeInGenesis`.

@@ -15,6 +15,7 @@ import org.quorate.api.Invite;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.wire.Genesis;
+import org.quorate.protocol.wire.InviteData;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -85,13 +86,18 @@ final class InitCommand implements Callable<Integer> {
   }
 
   private Invite restoreNetwork(Path file) throws IOException {
-    for (String option : List.of("--retention", "--eligibility-delay", "--single-node")) {
+    for (String option : List.of("--retention", "--eligibility-delay")) {
       checkArgument(
           !spec.commandLine().getParseResult().hasMatchedOption(option),
           "--restore excludes %s, because the issued invites contain the network's parameters",
           option);
     }
-    Invite oldInvite = inviteOption.getInvite();
+    InviteData.Builder data = inviteOption.getInvite().getData().toBuilder();
+    if (isSingleNode) {
+      // Only the first node acts on this parameter, so the issued invites need not have it.
+      data.setGenesis(data.getGenesis().toBuilder().setSingleNode(true));
+    }
+    Invite oldInvite = Invite.fromData(data.build());
     LongAccumulator highestVersion = new LongAccumulator(Math::max, 0);
     List<ExportSummary> exports =
         ExportFile.readFullExport(

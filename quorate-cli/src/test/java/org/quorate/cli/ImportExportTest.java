@@ -29,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
@@ -42,7 +41,6 @@ import org.quorate.gateway.json.RecordLineReader;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.TransactionIdTag;
-import org.quorate.testing.KnownBugError;
 
 /** The commands against embedded nodes on loopback. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -330,6 +328,19 @@ class ImportExportTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"ledger/ada/~/, 2", "ledger/ada/~/, 3", "item/elm/~/drill-13758721, 3"})
+  void replacesRecordWhosePositionIsEqualInBothLayouts(String key, long version)
+      throws IOException {
+    String invite = startNetwork();
+    runCommand("put", invite, key, "old");
+    String line = "{\"key\":\"%s\",\"version\":%s,\"value\":\"new\"}".formatted(key, version);
+
+    importLines(invite, List.of(line), "--overwrite-older");
+
+    assertThat(runCommand("get", invite, key).output()).isEqualTo(key + "\t" + version + "\tnew\n");
+  }
+
   @Test
   void keepsExportThatPartialOneReplaces() throws IOException {
     Path backup = directory.resolve("backup.jsonl");
@@ -423,20 +434,6 @@ class ImportExportTest {
   }
 
   @Test
-  @ExpectedToFail(value = "old-version-blocks-import", withExceptions = KnownBugError.class)
-  void importsVersionThatOnlyFirstReleasePermitted() throws IOException {
-    String line =
-        "{\"key\":\"a\",\"version\":%s,\"value\":\"1\"}".formatted(Limits.MAX_IMPORTED_VERSION + 1);
-
-    CommandResult result = importLines(startNetwork(), List.of(line));
-
-    KnownBugError.throwIf(
-        result.exitCode() == ExitCodes.USAGE
-            && result.errors().contains(Long.toString(Limits.MAX_IMPORTED_VERSION)));
-    assertThat(result.output()).contains("1 written");
-  }
-
-  @Test
   void importsExportOfRecordThatCommitsHaveRaisedAboveItsImportedVersion() throws IOException {
     String source = startNetwork();
     String target = startNetwork();
@@ -454,6 +451,22 @@ class ImportExportTest {
     assertThat(runCommand("import", target, backup).output()).contains("2 written");
 
     assertThat(runCommand("get", target, "a", "b")).isEqualTo(runCommand("get", source, "a", "b"));
+  }
+
+  @Test
+  void importsVersionThatOnlyFirstReleasePermitted() throws IOException {
+    String invite = startNetwork();
+    List<String> lines =
+        List.of(
+            "{\"quorate_export\":\"start\",\"format_version\":1}",
+            "{\"key\":\"a\",\"version\":%s,\"value\":\"1\"}".formatted(Long.MAX_VALUE),
+            "{\"quorate_export\":\"end\",\"record_count\":1}");
+
+    assertThat(importLines(invite, lines).output()).contains("1 written");
+    assertThat(importLines(invite, lines, "--overwrite-older").output()).contains("1 unchanged");
+
+    assertThat(runCommand("get", invite, "a").output())
+        .isEqualTo("a\t" + Limits.MAX_IMPORTED_VERSION + "\t1\n");
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.CredentialException;
+import org.quorate.api.ExportOptions;
 import org.quorate.api.GenerationChangedException;
 import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
@@ -168,32 +169,33 @@ class RestoreTest {
     KnownBugError.throwIf(isCommitted);
   }
 
-  /** The genesis of release 0.1.0 has no {@code single_node}. */
+  /**
+   * The genesis of release 0.1.0 has no {@code single_node}, and neither have its issued invites.
+   */
   @Test
-  @ExpectedToFail(value = "single-node-restore-stays-closed", withExceptions = KnownBugError.class)
-  void restoresOnOneNodeWithoutSingleNodeInGenesis() throws Exception {
-    Invite upgraded =
-        Invite.fromData(
-            oldInvite.getData().toBuilder()
-                .setGenesis(oldInvite.getGenesis().toBuilder().clearSingleNode())
-                .build());
+  void restoresOnOneNodeWithoutSingleNodeInGenesis() throws IOException {
+    Invite upgraded = clearSingleNode(oldInvite);
 
     CommandResult result =
         runInit("new", "--restore=" + exportFile, writeInvite(upgraded), "--single-node");
 
-    KnownBugError.throwIf(result.errors().contains("--restore excludes --single-node"));
-    Invite invite = Invite.parse(result.output());
-    startNode("new", invite);
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+    Invite invite = startNode("new", Invite.parse(result.output())).getInvite();
     importExport(invite);
+    Invite oldMember = clearSingleNode(member);
+    assertThat(connectClient(convertInvite(oldMember, invite)).getRecord(KEY).getString())
+        .isEqualTo("ada");
+    RecordClient httpClient =
+        addResource(
+            QuorateHttpClient.connect(
+                List.of(startGateway(invite)), convertInvite(oldMember, invite).encode()));
+    assertThat(httpClient.getRecord(KEY).getString()).isEqualTo("ada");
+    startNode("laptop", convertInvite(upgraded, invite));
   }
 
   @Test
   void importsOnlyOnceConvertedNodeInvitesHaveJoined() throws Exception {
-    Invite replicated =
-        Invite.fromData(
-            oldInvite.getData().toBuilder()
-                .setGenesis(oldInvite.getGenesis().toBuilder().setSingleNode(false))
-                .build());
+    Invite replicated = clearSingleNode(oldInvite);
     Invite nodeInvite = new CredentialIssuer(replicated).createNodeInvite("laptop", null);
     Invite invite = startRestoredNode("new", replicated);
     Path plainFile =
@@ -246,6 +248,32 @@ class RestoreTest {
     for (TransactionId id : List.of(bookingId, secondId)) {
       assertThat(client.commit(id, BOOKING)).isEqualTo(new TransactionResult.Expired(id));
       assertThat(client.resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    }
+    assertThat(client.getRecord(KEY).getString()).isEqualTo("adaada");
+  }
+
+  /** The second ID commits after the restore, and only an increment has its write. */
+  @Test
+  void closedNetworkAbortsNoIdOfMember() throws IOException {
+    Invite invite = startRestoredNode("new", oldInvite);
+    QuorateClient oldClient = connectClient(member);
+    TransactionId laterId = oldClient.createPortableTransactionId();
+    assertThat(oldClient.commit(laterId, BOOKING).isCommitted()).isTrue();
+    String increment = directory.resolve("increment.jsonl").toString();
+    runSuccessfully("export", writeInvite(oldInvite), "--since=" + exportFile, increment);
+    QuorateClient administrator = connectClient(invite);
+
+    assertThat(administrator.resolveOutcome(bookingId)).isEqualTo(Outcome.EXPIRED);
+    assertThat(administrator.withTimeout(SHORT_TIMEOUT).resolveOutcome(laterId))
+        .isEqualTo(Outcome.UNKNOWN);
+
+    runSuccessfully("import", writeInvite(invite), "--keep-closed", exportFile.toString());
+    runSuccessfully("import", writeInvite(invite), "--overwrite-older", increment);
+    importExport(invite);
+    QuorateClient client = connectClient(convertInvite(member, invite));
+    for (TransactionId id : List.of(bookingId, laterId)) {
+      assertThat(administrator.resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+      assertThat(client.commit(id, BOOKING)).isEqualTo(new TransactionResult.Expired(id));
     }
     assertThat(client.getRecord(KEY).getString()).isEqualTo("adaada");
   }
@@ -406,6 +434,27 @@ class RestoreTest {
   }
 
   @Test
+  void restoreWithFinalInviteEndsReplacedSecret() throws IOException {
+    Invite replacement = issuer.createReplacementInvite();
+    CredentialIssuer newIssuer = new CredentialIssuer(replacement);
+    oldNode.close();
+    Invite restarted = startNode("old", replacement).getInvite();
+    Invite finalInvite = newIssuer.finishReplacement(connectClient(restarted));
+    Invite invite = startRestoredNode("new", finalInvite);
+    importExport(invite);
+
+    assertThat(
+            connectClient(invite)
+                .exportRecords(ExportOptions.DEFAULT, (key, record) -> {})
+                .revocations())
+        .map(Credentials::decodeRevocation)
+        .anyMatch(
+            revocation ->
+                revocation.getSecretNumber() == 1
+                    && revocation.getSubjectHash().equals(Credentials.hashSubject("")));
+  }
+
+  @Test
   void saysWhichRevocationsToRepeat() throws IOException {
     Instant start =
         Instant.ofEpochSecond(ExportFile.readSummary(exportFile).timestamp() / 1_000_000 - 60);
@@ -481,6 +530,13 @@ class RestoreTest {
 
   private static String formatLine(long version, String value) {
     return "{\"key\":\"%s\",\"version\":%s,\"value\":\"%s\"}".formatted(KEY, version, value);
+  }
+
+  private static Invite clearSingleNode(Invite invite) {
+    return Invite.fromData(
+        invite.getData().toBuilder()
+            .setGenesis(invite.getData().getGenesis().toBuilder().clearSingleNode())
+            .build());
   }
 
   private void assertBadInput(CommandResult result, String expectedError) {

@@ -87,8 +87,11 @@ final class DeletionMatcher {
     if (!key.contains(Partitions.SEPARATOR)) {
       return orphanKeysByKey.get(key);
     }
-    return (layout == KeyLayout.PARTITIONED ? KeyLayout.UNPARTITIONED : KeyLayout.PARTITIONED)
-        .hashKey(key);
+    String orphanKey =
+        (layout == KeyLayout.PARTITIONED ? KeyLayout.UNPARTITIONED : KeyLayout.PARTITIONED)
+            .hashKey(key);
+    // A key with one position in both layouts, such as a partition's name, has only its own row.
+    return orphanKey.equals(layout.hashKey(key)) ? null : orphanKey;
   }
 
   private static ByteString computeHash(String key) {

@@ -57,7 +57,8 @@ final class RecordImporter {
 
   private record Item(String key, VersionedValue record, boolean precedesFloors) {
     long getVersion() {
-      return record.getVersion();
+      // Release 0.1.0 stored higher versions. No commit follows those or the limit.
+      return Math.min(record.getVersion(), Limits.MAX_IMPORTED_VERSION);
     }
 
     /** Returns the version in a shard with {@code floor}, or 0 if the item has none. */

@@ -198,7 +198,13 @@ public final class NodeStateMachine implements MessageHandler {
   /** Writes a new network's first configuration, with {@code self} as its owner. Does not sync. */
   public static void createNetwork(Storage storage, Peer self, Genesis genesis, Random random) {
     createFirstReplica(
-        storage, self, genesis, random, /* awaitsImport= */ false, /* versionFloor= */ 0);
+        storage,
+        self,
+        genesis,
+        random,
+        /* awaitsImport= */ false,
+        /* versionFloor= */ 0,
+        /* revivalMillis= */ 0);
   }
 
   /** Like {@link #createNetwork}, for a network that is closed until an import has finished. */
@@ -208,8 +214,10 @@ public final class NodeStateMachine implements MessageHandler {
       Genesis genesis,
       Random random,
       long versionFloor,
+      long exportMillis,
       Set<Revocation> authenticRevocations) {
-    createFirstReplica(storage, self, genesis, random, /* awaitsImport= */ true, versionFloor);
+    createFirstReplica(
+        storage, self, genesis, random, /* awaitsImport= */ true, versionFloor, exportMillis + 1);
     RevocationTable.storeRevocations(storage, authenticRevocations);
   }
 
@@ -219,11 +227,12 @@ public final class NodeStateMachine implements MessageHandler {
       Genesis genesis,
       Random random,
       boolean awaitsImport,
-      long versionFloor) {
+      long versionFloor,
+      long revivalMillis) {
     NodeStore store = new NodeStore(storage, () -> 0);
     StartLineage lineage = new StartLineage(store, random.nextLong() | 1, /* isAuthentic= */ true);
     ReplicaTable.createFirstReplica(
-        store, self, lineage.getIncarnation(), genesis, awaitsImport, versionFloor);
+        store, self, lineage.getIncarnation(), genesis, awaitsImport, versionFloor, revivalMillis);
   }
 
   /** Lets a moved or restored store resume its replicas, on an operator's word. Does not sync. */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -134,13 +135,20 @@ public final class QuorateNode implements AutoCloseable {
         ExportOrigin.findLayout(exports) == KeyLayout.PARTITIONED
             ? 0
             : VersionFloors.computeFloor(highestVersion, exports.get(0).timestamp());
+    long exportMillis = Collections.max(Lists.transform(exports, ExportSummary::timestamp)) / 1_000;
     Set<Revocation> revocations = ExportedRevocations.selectAuthentic(fullInvite, exports);
     return createFirstNode(
         config,
         invite,
         (storage, self) ->
             NodeStateMachine.restoreNetwork(
-                storage, self, invite.getGenesis(), new SecureRandom(), versionFloor, revocations));
+                storage,
+                self,
+                invite.getGenesis(),
+                new SecureRandom(),
+                versionFloor,
+                exportMillis,
+                revocations));
   }
 
   private static Invite createFirstNode(

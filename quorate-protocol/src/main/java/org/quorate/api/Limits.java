@@ -46,7 +46,7 @@ public final class Limits {
   public static void checkImportedRecord(String key, VersionedValue record) {
     checkKey(key);
     checkHashedKeyUse(key, !record.isPresent());
-    checkRequestedVersion("version", record.getVersion());
+    checkArgument(record.getVersion() >= 0, "version %s is negative", record.getVersion());
     checkArgument(
         record.getSize() <= MAX_VALUE_BYTES,
         "value has %s bytes; the limit is %s",

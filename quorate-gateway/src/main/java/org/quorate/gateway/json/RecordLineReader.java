@@ -181,6 +181,12 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
         handleMarker(fields.marker, fields);
         return null;
       }
+      // Only an export of a store from release 0.1.0 can have a higher version.
+      checkArgument(
+          headerLineNumber != 0 || fields.version <= Limits.MAX_IMPORTED_VERSION,
+          "version %s is outside [0, %s]",
+          fields.version,
+          Limits.MAX_IMPORTED_VERSION);
       return fields.createRecord();
     }
   }

@@ -19,6 +19,7 @@ import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.BrokenLocks;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.MessageParts;
@@ -171,10 +172,25 @@ final class LockService {
       }
       votes.add(
           decisions.isPrematureAbort(request, entry.getKey())
+                  || mustAwaitImport(replica, sender, request)
               ? createVote(replica, entry, Vote.Kind.LATE)
               : keyRequest.answerOrQueue(replica, row));
     }
     sendVotes(sender, message, votes, budget);
+  }
+
+  /**
+   * Returns whether an administrator or a timer asks to abort a member's ID whose writes the import
+   * of a restore may bring (R9). Only the member can show that its ID is of this generation. A
+   * revived shard is exempt, because its IDs may hold locks in shards that serve.
+   */
+  private static boolean mustAwaitImport(Replica replica, Peer sender, LockRequest request) {
+    return replica.getConfiguration().getAwaitsImport()
+        && request.getAbortsTransaction()
+        && Epochs.getGeneration(replica.getId().getEpoch()) == 0
+        && !sender.principal().isMember()
+        && Keys.isMemberId(request.getTransactionId())
+        && !replica.isReceiptExpired(request.getTransactionId());
   }
 
   /** A vote on version 0 asks for a key without a row, which has the floor as its version. */

@@ -14,6 +14,7 @@ import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.ForeignIds;
 import org.quorate.protocol.wire.Configuration;
@@ -397,16 +398,21 @@ public final class Replica {
         || foreignIds.isExpired(transactionId, getImportWatermarkMillis());
   }
 
-  /**
-   * Returns whether no attempt may lock the receipt of {@code transactionId}. A revival may have
-   * lost the receipt of an earlier ID, which must then neither commit again nor be aborted (R9).
-   */
+  /** Returns whether no attempt may lock the receipt of {@code transactionId}. */
   public boolean isReceiptExpired(ByteString transactionId) {
     return precedesRevival(transactionId) || isBelowLockWatermark(transactionId);
   }
 
+  /**
+   * Returns whether a revival or an adoption may have lost the receipt of {@code transactionId},
+   * which must then neither commit again nor be aborted (R9). An adoption expires other IDs by
+   * their tag, but an administrator or a timer cannot check that of a member.
+   */
   public boolean precedesRevival(ByteString transactionId) {
-    return Keys.getCreationMillis(transactionId) < getConfiguration().getRevivalMillis();
+    long creationMillis = Keys.getCreationMillis(transactionId);
+    return creationMillis < getConfiguration().getRevivalMillis()
+        || (Keys.isMemberId(transactionId)
+            && creationMillis < Branches.getAdoptionMillis(getRoute().wire()));
   }
 
   /** Returns the start of the latest import of an export, or 0. */

@@ -95,7 +95,8 @@ public final class ReplicaTable {
       long incarnation,
       Genesis genesis,
       boolean awaitsImport,
-      long versionFloor) {
+      long versionFloor,
+      long revivalMillis) {
     Configuration configuration =
         Configuration.newBuilder()
             .setRoute(
@@ -108,6 +109,7 @@ public final class ReplicaTable {
             .addIncarnations(incarnation)
             .setAwaitsOwners(!genesis.getSingleNode())
             .setAwaitsImport(awaitsImport)
+            .setRevivalMillis(revivalMillis)
             .build();
     writeState(
         store, RoleState.newBuilder().setConfiguration(configuration).setActivated(true).build());

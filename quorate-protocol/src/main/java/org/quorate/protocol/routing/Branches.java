@@ -120,7 +120,7 @@ public final class Branches {
   }
 
   /** Returns the network time of the latest adoption that {@code route} lists, or 0. */
-  private static long getAdoptionMillis(Route route) {
+  public static long getAdoptionMillis(Route route) {
     Resumption adoption = Adoptions.findLatestAdoption(route);
     return adoption == null ? 0 : adoption.getClockMillis();
   }

@@ -44,10 +44,14 @@ public final class RouteCache {
   private final Set<Long> splitShards =
       Collections.newSetFromMap(new BoundedMap<>(MAX_ROUTE_COUNT));
 
-  /** A client leaves a revival that does not answer, because all its owners may be lost. */
+  /**
+   * A client leaves a revival that does not answer, because all its owners may be lost. It does so
+   * before its call stalls, because a process may end with that call and store the old route.
+   */
   private BiPredicate<ShardRoute, Route> conflictPolicy =
       (cached, offered) ->
-          isSilent(cached.getShard()) && RevivalIds.hasRevivalConflict(cached.wire(), offered);
+          isSilentFor(cached.getShard(), STALL_MILLIS / 2)
+              && RevivalIds.hasRevivalConflict(cached.wire(), offered);
 
   private ImmutableSet<Long> barrierHashes = ImmutableSet.of();
   private int maxDepth;
@@ -299,9 +303,13 @@ public final class RouteCache {
 
   /** Returns whether one call or successive ones have found {@code shard} silent for too long. */
   public boolean isSilent(long shard) {
+    return isSilentFor(shard, STALL_MILLIS);
+  }
+
+  private boolean isSilentFor(long shard, long durationMillis) {
     Range<Long> silence = silenceMillisByShard.get(shard);
     return outageMillisByShard.containsKey(shard)
-        || (silence != null && silence.upperEndpoint() - silence.lowerEndpoint() > STALL_MILLIS);
+        || (silence != null && silence.upperEndpoint() - silence.lowerEndpoint() > durationMillis);
   }
 
   /** Records that a majority of the owners of {@code shard} has replied. */

@@ -37,6 +37,8 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.TransactionIdTag.TimeSource;
+import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
@@ -318,7 +320,9 @@ public final class Coordinator {
     BiConsumer<Boolean, Long> onReceipt =
         (isAborted, fingerprint) -> {
           if (isAborted) {
-            onResult.accept(AbortedReceipts.createResult(id, fingerprint, /* refusal= */ null));
+            onResult.accept(
+                expireUnverifiedAbort(
+                    id, AbortedReceipts.createResult(id, fingerprint, /* refusal= */ null)));
           } else {
             observedBody.observeEarlierCommit(fingerprint);
             onResult.accept(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
@@ -393,7 +397,7 @@ public final class Coordinator {
               deadlineMillis - context.getMonotonicMillis(),
               () -> {
                 observedBody.observeResult(result);
-                callback.accept(result);
+                callback.accept(expireUnverifiedAbort(id, result));
               });
         };
     TransactionCall call =
@@ -423,6 +427,31 @@ public final class Coordinator {
             call.start(isConnected);
           }
         });
+  }
+
+  private TransactionResult expireUnverifiedAbort(TransactionId id, TransactionResult result) {
+    return result instanceof TransactionResult.Refused && mayBeAbortedWrongly(id)
+        ? new TransactionResult.Expired(id)
+        : result;
+  }
+
+  /**
+   * Returns whether {@code id} may have committed in another network or generation, although this
+   * one has aborted it for an administrator or a timer, which cannot check a member's tag (R9).
+   */
+  private boolean mayBeAbortedWrongly(TransactionId id) {
+    if (!id.belongsToMember() || ids.hasNetworkTag(id)) {
+      return false;
+    }
+    ByteString receiptKey = Keys.getReceiptKey(ByteString.copyFrom(id.toByteArray()));
+    ShardRoute route = context.routes().findRoute(Keys.computePosition(receiptKey));
+    if (route == null) {
+      return false;
+    }
+    // The owners let nobody abort an ID from before the adoption, so its receipt is older.
+    return ids.hasEarlierTag(id)
+        ? id.getCreationMillis() >= Branches.getAdoptionMillis(route.wire())
+        : id.getCreationMillis() < route.wire().getImportWatermarkMillis();
   }
 
   /** Passes whether an export was ever imported, or null if a quorum is unavailable. */
@@ -506,7 +535,7 @@ public final class Coordinator {
             body,
             result -> {
               body.observeResult(result);
-              callback.accept(getOutcome(result));
+              callback.accept(getOutcome(expireUnverifiedAbort(id, result)));
             });
     connect(ImmutableList.of(), timeoutMillis, call::start);
   }
@@ -564,7 +593,9 @@ public final class Coordinator {
               } else if (Records.parseReceipt(receipt).getAborted()) {
                 long fingerprint = Records.parseReceipt(receipt).getRequestFingerprint();
                 callback.accept(
-                    AbortedReceipts.isExpired(fingerprint) ? Outcome.EXPIRED : Outcome.ABORTED);
+                    AbortedReceipts.isExpired(fingerprint) || mayBeAbortedWrongly(id)
+                        ? Outcome.EXPIRED
+                        : Outcome.ABORTED);
               } else {
                 watches.observeCommit(ImmutableSet.of(), receipt.getTimestamp());
                 callback.accept(Outcome.COMMITTED);

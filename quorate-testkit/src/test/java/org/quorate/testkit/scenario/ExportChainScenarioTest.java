@@ -131,6 +131,27 @@ class ExportChainScenarioTest extends Scenario {
     verifyNewChain();
   }
 
+  /** Both chains resume one epoch within seconds, and the export is the fork's first request. */
+  @Test
+  void refusesChangesSinceExportOfConcurrentResumption() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    Map<SimulatedNode, DiskImage> images =
+        Maps.toMap(cluster.getNodes(), SimulatedNode::captureDisk);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    assertCommitted(startCommit(createBlindPut("9")));
+    Map<SimulatedNode, DiskImage> chosenImages =
+        Maps.toMap(cluster.getNodes(), SimulatedNode::captureDisk);
+    long chosenMillis = cluster.getQueue().getMillis();
+    images.forEach(SimulatedNode::rollBackDisk);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    assertThat(exportRecords(ExportOptions.DEFAULT)).isNull();
+    assertThat(cluster.getQueue().getMillis() - chosenMillis).isLessThan(10_000);
+
+    rollBackCluster(chosenImages);
+
+    verifyNewChain();
+  }
+
   @Test
   void exportsChangesAcrossSplitsAndHandoffs() {
     startCluster(3);

@@ -182,6 +182,59 @@ final class ForeignIdScenarioTest extends ShardedScenario {
     verifyRecord(3, "10xx");
   }
 
+  /** The IDs stand for those that have committed in the original after the backup. */
+  @ParameterizedTest
+  @ValueSource(strings = {"read,write:", "read,append:"})
+  void nobodyAbortsMemberIdFromBeforeAdoption(String rights) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    Principal principal = ImportExpiryScenarioTest.createPrincipal(rights);
+    SimulatedClient creator = cluster.addClient(principal);
+    TransactionId unusedId = creator.createPortableTransactionId();
+    TransactionId openId = creator.createPortableTransactionId();
+    startTransaction(
+        creator, openId, transaction -> transaction.read(List.of(KEY), records -> {}, () -> {}));
+    runSeconds(8);
+    creator.crash();
+
+    adoptNetwork(new IdScope("", 8, List.of()));
+
+    SimulatedClient member = cluster.addClient(principal);
+    for (TransactionId id : List.of(openId, unusedId)) {
+      assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+      assertThat(startCommit(member, id, APPEND).awaitResult())
+          .isEqualTo(new TransactionResult.Expired(id));
+    }
+    assertThat(resolveOutcome(member.createTransactionId())).isEqualTo(Outcome.ABORTED);
+    assertCommitted(startCommit(member, APPEND));
+  }
+
+  /** The original network has run on, or another one has issued the ID. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void abortOfUnverifiedMemberIdIsExpiredOnceImportMayHaveItsWrites(boolean isAdopted) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    if (isAdopted) {
+      adoptNetwork(new IdScope("", 8, List.of()));
+    }
+    Principal principal = ImportExpiryScenarioTest.createPrincipal("read,write:");
+    TransactionId id =
+        new TransactionId(
+            TransactionIdTag.createPortableTag(isAdopted ? "" : "other")
+                .restrictTo(principal)
+                .drawUuid(addClient().createTransactionId().getCreationMillis(), random));
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
+    runSeconds(1);
+
+    assertThat(startImport(addClient()).awaitResult()).isEqualTo(ImportReadiness.READY);
+
+    for (SimulatedClient client : List.of(cluster.addClient(principal), addClient())) {
+      assertThat(startCommit(client, id, APPEND).awaitResult())
+          .isEqualTo(new TransactionResult.Expired(id));
+      assertThat(client.startResolveOutcome(id).awaitResult()).isEqualTo(Outcome.EXPIRED);
+      assertThat(client.startPeekOutcome(id).awaitResult()).isIn(Outcome.EXPIRED, Outcome.UNKNOWN);
+    }
+  }
+
   /** The client has the tags of generation 0, so only the owners can stop its IDs. */
   @ParameterizedTest
   @ValueSource(strings = {"", "read,write:", "append:"})

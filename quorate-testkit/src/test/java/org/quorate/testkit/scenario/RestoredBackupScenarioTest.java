@@ -36,9 +36,6 @@ class RestoredBackupScenarioTest extends ShardedScenario {
 
   /** A command with a state directory starts each time with the routes that this client has. */
   @Test
-  @ExpectedToFail(
-      value = "second-restore-strands-cached-route",
-      withExceptions = KnownBugError.class)
   void firstReadAfterSecondRestoreLeavesCachedRoute() {
     startCluster(3, createSettings().withoutInvariantChecks());
     DiskImage backup = nodeA.captureDisk();
@@ -52,7 +49,7 @@ class RestoredBackupScenarioTest extends ShardedScenario {
     reviveFromBackup(backup);
 
     assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
-    KnownBugError.throwIf(client.startSnapshot(List.of(KEY)).awaitResult().isEmpty());
+    assertThat(client.startSnapshot(List.of(KEY)).awaitResult()).isPresent();
   }
 
   private void reviveFromBackup(DiskImage backup) {

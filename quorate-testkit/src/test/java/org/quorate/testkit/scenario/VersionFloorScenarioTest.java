@@ -21,6 +21,7 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.api.Write;
 import org.quorate.client.revival.RevivalReport;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
@@ -162,6 +163,28 @@ class VersionFloorScenarioTest extends MemberScenario {
     assertThat(getRoute().getShard()).isNotEqualTo(Shards.ROOT);
     assertThat(addClient().readSnapshot(RECORDS.keySet()).values())
         .containsOnly(new VersionedValue(getFloor(), null));
+  }
+
+  /** An import sends this request without a read, so it may not know the floor. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownersRaiseMinVersionOfKeyThatIsExpectedToBeNew(boolean losesFirstVotes) {
+    startCluster(3);
+    reviveOnNodeA();
+    TransactionRequest request =
+        TransactionRequest.newBuilder()
+            .expect(BAN, 0)
+            .write(BAN, new Write.Put(new byte[1], /* minVersion= */ 7))
+            .build();
+    MessageRule votes = dropMessages(envelope -> losesFirstVotes && envelope.message().hasVotes());
+
+    Call call = startCommit(request);
+    runSeconds(6);
+    votes.remove();
+
+    assertCommitted(call);
+    assertThat(addClient().readSnapshot(List.of(BAN)))
+        .containsEntry(BAN, new VersionedValue(getFloor() + 7, new byte[1]));
   }
 
   @Test

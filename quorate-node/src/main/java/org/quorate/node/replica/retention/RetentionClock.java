@@ -5,6 +5,7 @@ import java.util.Map;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.protocol.NetworkClock;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.ClockInterval;
 import org.quorate.protocol.wire.RoleId;
 
@@ -37,6 +38,7 @@ public final class RetentionClock {
         clock.raiseIdFloor(watermarkMillis + retentionMillis / 2);
       }
       clock.raiseIdFloor(replica.getImportWatermarkMillis());
+      clock.raiseIdFloor(Branches.getAdoptionMillis(replica.getRoute().wire()));
       clock.raiseIdFloor(replica.getConfiguration().getRevivalMillis());
       if (clock.isSynchronized() && replica.countActivatedOwners() >= replica.getQuorumSize()) {
         clock.raiseHorizon(clock.getMillis());
