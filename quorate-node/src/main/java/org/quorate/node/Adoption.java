@@ -3,6 +3,7 @@ package org.quorate.node;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableList.toImmutableList;
 
+import com.google.common.base.MoreObjects;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,9 +86,16 @@ public final class Adoption {
         throw exception;
       }
       NodeStore tables = runtime.callOnLoop(() -> new NodeStore(store.getStorage(), () -> 0));
+      // An interrupted adoption has changed only the invite.
+      long storeGeneration =
+          runtime.callOnLoop(
+              () ->
+                  MoreObjects.firstNonNull(
+                      StoredGeneration.findGeneration(store.getStorage()),
+                      current.getGeneration()));
       // Until the node starts, an adoption can be repeated with other addresses.
       checkNewGeneration(
-          next.getGeneration() != current.getGeneration()
+          next.getGeneration() != storeGeneration
               || (store.isAuthentic()
                   && runtime.callOnLoop(() -> StartLineage.isEveryStartAdopted(tables))),
           dataDirectory,
@@ -114,6 +122,7 @@ public final class Adoption {
           store,
           () -> {
             NodeStateMachine.adoptStore(store.getStorage());
+            StoredGeneration.recordGeneration(store.getStorage(), next);
             store.recordIdentity();
           },
           QuorateNode.COMMIT_TIMEOUT);

@@ -102,6 +102,8 @@ final class NodeIncarnation {
     stateMachine =
         runtime.callOnLoop(
             () -> {
+              StoredGeneration.checkGeneration(store.getStorage(), invite, config.dataDirectory);
+              StoredGeneration.recordGeneration(store.getStorage(), invite);
               StartLineage.recordLocation(store.getStorage(), location);
               if (store.isSuspect()) {
                 LOGGER.info(

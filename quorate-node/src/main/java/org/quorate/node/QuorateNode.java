@@ -2,6 +2,7 @@ package org.quorate.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -183,6 +184,7 @@ public final class QuorateNode implements AutoCloseable {
           store,
           () -> {
             storeInitializer.accept(store.getStorage(), self);
+            StoredGeneration.recordGeneration(store.getStorage(), invite);
             store.recordIdentity();
           },
           COMMIT_TIMEOUT);
@@ -197,7 +199,8 @@ public final class QuorateNode implements AutoCloseable {
    * and the socket is bound. The node joins and takes over shards in the background.
    *
    * @throws IllegalArgumentException if neither {@code config} nor the data directory has an
-   *     invite, or the directory belongs to another network than the invite in {@code config}
+   *     invite, or the directory belongs to another network than the invite in {@code config}, or
+   *     its store to another generation than the invite that applies
    * @throws IOException if the directory is in use or inaccessible, its store has an unsupported
    *     format, or the listen address is in use
    */
@@ -227,6 +230,9 @@ public final class QuorateNode implements AutoCloseable {
           !invite.getPrincipal().isMember(),
           "the invite of %s cannot run a node; issue one with `quorate credential create --node`",
           invite.getPrincipal().describeHolder());
+      if (directory.hasStore() && !hasIntactInvite(directory)) {
+        StoredGeneration.checkGenerationIsRecorded(directory, invite, config.storeOptions);
+      }
       supervisor = new NodeSupervisor(directory, config, invite);
     } catch (IOException | RuntimeException | Error exception) {
       directory.close();
@@ -441,6 +447,15 @@ public final class QuorateNode implements AutoCloseable {
       future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       return true;
     } catch (CancellationException | ExecutionException | TimeoutException exception) {
+      return false;
+    }
+  }
+
+  private static boolean hasIntactInvite(DataDirectory directory) throws IOException {
+    try {
+      Invite.parse(Strings.nullToEmpty(directory.readText(TextFile.INVITE)));
+      return true;
+    } catch (IllegalArgumentException exception) {
       return false;
     }
   }

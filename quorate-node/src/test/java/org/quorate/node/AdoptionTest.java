@@ -1,6 +1,7 @@
 package org.quorate.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Invite;
 import org.quorate.node.storage.JdbcSqliteEngine;
@@ -24,6 +26,12 @@ import org.quorate.node.storage.TestFiles;
 @Timeout(120)
 class AdoptionTest {
   private static final List<String> NEW_ADDRESSES = List.of("127.0.0.1:1");
+
+  enum InviteFault {
+    DAMAGED,
+    MISSING,
+    REPLACED
+  }
 
   @TempDir Path root;
   private Invite original;
@@ -105,6 +113,69 @@ class AdoptionTest {
         .isEqualToIgnoringWhitespace(adopted.encode());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void adoptedStoreRefusesInviteOfOriginalGeneration(InviteFault fault) throws Exception {
+    Invite adopted = adoptStore("original", NEW_ADDRESSES);
+    Path file = root.resolve("original/invite");
+    switch (fault) {
+      case DAMAGED -> TestFiles.flipBits(file, 40, 1);
+      case MISSING -> Files.delete(file);
+      case REPLACED -> Files.writeString(file, original.encode());
+    }
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> startAndCloseNode(original))
+        .withMessageContainingAll(
+            "belongs to generation " + adopted.getGeneration(), "invite is to generation 0");
+
+    Files.deleteIfExists(file);
+    startAndCloseNode(adopted);
+    assertThat(file).content().isEqualToIgnoringWhitespace(adopted.encode());
+  }
+
+  @Test
+  void storeWithoutInviteRefusesLaterGeneration() throws Exception {
+    Files.delete(root.resolve("original/invite"));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> startAndCloseNode(original.withGeneration(7)))
+        .withMessageContainingAll("belongs to generation 0", "invite is to generation 7");
+  }
+
+  @Test
+  void corruptStoreWithoutInviteRefusesEveryConfiguredInvite() throws Exception {
+    adoptStore("original", NEW_ADDRESSES);
+    Files.delete(root.resolve("original/invite"));
+    TestFiles.flipBits(root.resolve("original/store/rows.db"), 0, 0xff);
+
+    assertThatIOException()
+        .isThrownBy(() -> startAndCloseNode(original))
+        .withMessageContaining("does not name its generation");
+  }
+
+  @Test
+  void startsAfterFirstStartEndedBeforeItsFirstWrite() throws Exception {
+    Files.createDirectories(root.resolve("joined/store"));
+
+    QuorateNode.start(configureNode("joined").setInvite(original).build()).close();
+
+    assertThat(root.resolve("joined/invite")).exists();
+  }
+
+  @Test
+  void repeatsAdoptionThatHasChangedOnlyInvite() throws Exception {
+    startAndCloseNode(original);
+    Files.writeString(root.resolve("original/invite"), original.withGeneration(7).encode());
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> startAndCloseNode(original))
+        .withMessageContaining("repeat an interrupted");
+
+    QuorateNode.adopt(root.resolve("original"), new JdbcSqliteEngine(), /* generation= */ 7);
+
+    startAndCloseNode(original);
+  }
+
   @Test
   void damagedStoreAdvisesRevival() throws Exception {
     String value = "balance ".repeat(500);
@@ -124,6 +195,10 @@ class AdoptionTest {
           .allMatch(
               text -> text.contains("recover --invite FILE") && !text.contains("--data-directory"));
     }
+  }
+
+  private void startAndCloseNode(Invite invite) throws IOException {
+    QuorateNode.start(configureNode("original").setInvite(invite).build()).close();
   }
 
   private void copyOriginal(String name) throws Exception {

@@ -56,6 +56,13 @@ public final class OpenedStore {
     return storage;
   }
 
+  /** Returns whether the store has no key. Call it on the event loop. */
+  public boolean isEmpty() {
+    boolean[] isEmpty = {true};
+    storage.scan(ByteString.EMPTY, BlockPage.KEY_LIMIT, (key, value) -> isEmpty[0] = false);
+    return isEmpty[0];
+  }
+
   /** Returns false if the store was copied, restored or rolled back. */
   public boolean isAuthentic() {
     return authentic;
