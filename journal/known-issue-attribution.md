@@ -5,7 +5,7 @@ The first rule accepted any violation in the history once a restored node had re
 the settlement checks demanded the receipt of an ID that only the fork had locked, and ended the run before its audit.
 
 **The trigger.** A restored node resumes a role outside the fault model. After a block-level rollback, the rolled-back and silent owners must be
-no minority of a configuration in its image. After a restore of files, every owner of one must have been restored.
+no minority of a configuration in its image. A restore of files is no trigger.
 
 **The rule.** `RollbackObserver` logs every reply of an owner. After that trigger, a reply is a *fork's* if the final routes do not descend from
 its configuration, or if a later configuration of theirs had replied before. A reply is *erased* if its sender was rolled back past it, and the

@@ -18,8 +18,7 @@ VARIABLES
   witnessed,    \* by co-owner: the latest write mark, and the votes that it covered
   coVotes,      \* by co-owner: the votes with which it completed a quorum
   writeCount, incarnation,
-  rollbacks     \* the kinds of restore so far: "file" changes the directory, "inPlace" only
-                \* the times of a file, and "block" nothing
+  rollbacks     \* the restores so far: "file" of any files, and "block" of the volume
 
 vars == <<coVotes, store, backup, suspended, answered, witnessed, writeCount, incarnation, rollbacks>>
 
@@ -57,16 +56,27 @@ TakeBackup ==
   /\ backup' = store
   /\ UNCHANGED <<coVotes, store, suspended, answered, witnessed, writeCount, incarnation, rollbacks>>
 
-(* A start rewrites the marker file. The field copied is history that the node cannot read. *)
-Start(disk, restoreKinds) ==
-  LET isCopy == "file" \in restoreKinds
-      start == [incarnation |-> incarnation + 1, sequence |-> disk.starts[Len(disk.starts)].sequence,
-                distrusted |-> isCopy]
+(* Each write renames the batch file after its sequence number. The kinds of start:        *)
+(*   "moved"     restored into another directory                                           *)
+(*   "inPlace"   restored over the files, which leaves a later batch file behind           *)
+(*   "deleting"  the same, but that file is deleted, and the backup's is created again     *)
+(*   "unrenamed" restored in place after a power cut has undone the renames since a backup *)
+(* The field copied is history that the node cannot read.                                  *)
+Start(disk, kind) ==
+  LET sequence == disk.starts[Len(disk.starts)].sequence
+      isRenamed == GetSequence # sequence
+      isRecognized == \/ kind = "moved"
+                      \/ kind = "inPlace" /\ isRenamed /\ Weakening # "IgnoreLaterBatchFile"
+                      \/ kind = "deleting" /\ isRenamed /\ Weakening # "IgnoreBirthTime"
+      isCopy == kind = "moved" \/ (kind \in {"inPlace", "deleting"} /\ disk.votes # store.votes)
+      start == [incarnation |-> incarnation + 1, sequence |-> sequence, distrusted |-> isRecognized]
   IN /\ incarnation < MaxIncarnation /\ incarnation' = incarnation + 1
      /\ store' = [disk EXCEPT !.starts = Append(@, start), !.copied = @ \/ isCopy,
-                              !.suspect = \/ restoreKinds \cap {"inPlace", "chown"} # {}
+                              !.suspect = \/ kind \in {"inPlace", "deleting", "unrenamed", "chown"}
                                           \/ @ /\ Weakening # "ForgetSuspicion"]
-     /\ suspended' = TRUE /\ answered' = {} /\ rollbacks' = rollbacks \cup restoreKinds
+     /\ suspended' = TRUE /\ answered' = {}
+     /\ rollbacks' = IF kind \in {"restart", "chown"} THEN rollbacks
+                     ELSE rollbacks \cup {IF kind = "block" THEN kind ELSE "file"}
      /\ UNCHANGED <<coVotes, backup, witnessed, writeCount>>
 
 CoversMark(mark) ==
@@ -91,8 +101,8 @@ Resume ==
 
 Next ==
   \/ Write \/ TakeBackup \/ Resume
-  \/ Start(store, {}) \/ Start(backup, {"file"}) \/ Start(backup, {"block"})
-  \/ Start(store, {"chown"}) \/ Start(backup, {"inPlace"})
+  \/ \E kind \in {"restart", "chown"} : Start(store, kind)
+  \/ \E kind \in {"moved", "inPlace", "deleting", "unrenamed", "block"} : Start(backup, kind)
   \/ \E w \in Witnesses : SendMark(w) \/ ReceiveAnswer(w)
 
 CopyNeverResumes == store.copied => suspended
@@ -107,5 +117,5 @@ VoteSurvivesFileRestore ==
 WitnessedRollbackNeverResumes ==
   ~suspended => \A w \in answered : witnessed[w].votes \subseteq store.votes
 
-HonestStorePasses == rollbacks \subseteq {"chown"} => \A i \in DOMAIN store.starts : ~store.starts[i].distrusted
+HonestStorePasses == rollbacks = {} => \A i \in DOMAIN store.starts : ~store.starts[i].distrusted
 =============================================================================

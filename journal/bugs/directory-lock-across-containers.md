@@ -33,10 +33,10 @@ against a Robolectric shadow of `LocalSocket`, never on a device.
 **The outbox** has only the POSIX lock, and needs no more. Each ID is one file that appears by an atomic rename, so two clients lose no
 entry (`TransactionOutboxTest`). If the second deletes the first one's temporary file, that call fails before it uses its ID.
 
-**Still open.** A custom `SqliteEngine` that adds no lock, and on Android a process in another network namespace. With only the POSIX lock, a holder
-that has read the file and is paused leaves the same kernel state and files as one that was killed, and the second must be replaceable.
+**Custom engines.** The default of `SqliteEngine.tryLockDirectory` locked nothing, which left the bug to every engine but the two supplied ones. It now takes `flock`
+on Linux, and a node that cannot take it does not start. An app with its own engine therefore needs JNA, or on Android a lock of its own.
 
-**Tests.** `DescriptorLockTest`, `LockTakeoverTest` and `StoreFencingTest`. For the POSIX lock alone,
-`DirectoryLockTest.staysLockedByPausedHolderInAnotherPidNamespace` is expected to fail. It blocks the holder's renewals and names another namespace in the file.
+**What is left.** Android's socket does not exclude a process in another network namespace, which an app cannot create.
 
-**Open conditions.** An app embeds a node with its own `SqliteEngine`, reads the node's `lock` file, and is paused within a second. A process in another container can then open the data directory, and a write that the app had begun can damage it.
+**Tests.** `DescriptorLockTest`, with an engine that implements no lock, `LockTakeoverTest` and `StoreFencingTest`. The first replaces the expected failure in
+`DirectoryLockTest`, which tested the POSIX lock alone; only the outbox still uses that.

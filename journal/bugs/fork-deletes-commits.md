@@ -24,8 +24,7 @@ With snapshots of their block devices, they and the client have the same state a
 That A and B are a minority of the current owners is known only to nodes that they cannot reach. A clock does not help, because an outage
 can be as long as the image is old. Nor does a wait for every owner: if C is restored too, the three are still a minority of seven,
 and see an ordinary power cut in which nothing is lost. A restore by a plain `cp` or by `rsync`
-[is recognized](unwitnessed-rollback.md#a-restore-that-leaves-evidence), and starts no fork. A [restore in place](unwitnessed-rollback.md#a-restore-in-place) starts one
-only if every owner of that configuration answers, which equals `chown -R` on a network that never grew.
+[is recognized](unwitnessed-rollback.md#a-restore-that-leaves-evidence), and starts no fork. Nor does a [restore in place](../restored-files.md), with the exceptions named there.
 
 Two more results follow from run 1, because no participant can tell it from run 2:
 

@@ -9,4 +9,4 @@ answered, and so they resumed. `recover --invite` then found a quorum. Versions 
 | `recover --invite` also revives a shard that has a quorum | Old versions are served and reused until it runs. |
 | The operator marks the stores as copies before they start | Chosen: `--keep-invites`. Only the operator knows of the restore. It also covers a volume snapshot. |
 
-A restore of every owner with no `recover` at all remains a case of [fork-deletes-commits](fork-deletes-commits.md).
+The nodes now [recognize such a restore](../restored-files.md) by themselves. Volume snapshots of every owner with no `recover` at all remain a case of [fork-deletes-commits](fork-deletes-commits.md).

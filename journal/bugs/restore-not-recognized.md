@@ -7,10 +7,6 @@ new ext4, passed for a restart, although docs/storage.md made no exception. With
 
 **Cause.** The first has no record of its files. The second keeps the marker's time and gets the old inode number back.
 
-**Fix.** None: both are cases of [unwitnessed-rollback](unwitnessed-rollback.md), which stays open. The first
-cannot be told from an upgrade. For the second, the creation time of `sequence` is untried; Java 17 does not report it
-on Linux. The documents now name both.
+**Fix.** The [batch file](../restored-files.md) shows the second, and the first unless the restore deletes that file. That one cannot be told from an upgrade, and is only suspect.
 
-**Cost.** None.
-
-**Test.** The expected failure of `unwitnessed-rollback`.
+**Test.** `DataDirectoryTest.storeCountsAsRestoredAfterRestoreInPlace`.

@@ -69,6 +69,8 @@ batch stores the suspicion with all earlier starts, before it overwrites the fil
 
 **Cost.** After `chown -R` on a majority, one lost owner means a revival. Power cuts were simulated by editing the file; only ext4 was tested.
 
+Most such restores are [now recognized](../restored-files.md), and resume nothing. A suspect store is what a `chown` leaves.
+
 **Tests.** `SuspectStoreScenarioTest`, `RestoredFilesProcessTest`, `DataDirectoryTest`, and `VoteSurvivesFileRestore` in the model Restart.
 
 **Open conditions.** One owner that stored a commit returns from an earlier volume snapshot, while all the others that stored it are down. The commit is lost. Restoring the node's files in place does the same on Windows, and in [one case](../../docs/storage.md#moving-backing-up-and-restoring) elsewhere.

@@ -104,8 +104,8 @@ record StoreAdoption(List<String> bootstrapAddresses, @Nullable Long generation)
   }
 
   /**
-   * Prepares the stores in {@code directory} for a revival. A restore in place can look like a
-   * change of the files' owner, after which the nodes would resume with their old versions.
+   * Prepares the stores in {@code directory} for a revival. A volume snapshot looks like a restart,
+   * after which the nodes would resume with their old versions.
    */
   static void markStoresAsCopies(Path directory, Confirmation confirmation, PrintWriter output)
       throws IOException {

@@ -84,6 +84,25 @@ class RestoredFilesProcessTest {
   }
 
   @Test
+  void servesNothingAfterRestoreInPlaceOfEveryOwner() throws Exception {
+    killAllNodes();
+    for (int index = 0; index < 3; index++) {
+      runShell(index, "cp -a . ../backup-" + index);
+    }
+    startNodes(0, 1, 2);
+    cluster.waitUntilReady(TIMEOUT);
+    writeValue("ada");
+    killAllNodes();
+
+    for (int index = 0; index < 3; index++) {
+      runShell(index, "rsync -a --inplace --delete ../backup-" + index + "/ .");
+    }
+    startNodes(0, 1, 2);
+
+    assertThat(pollValue(OUTAGE_DURATION)).isEmpty();
+  }
+
+  @Test
   void servesAfterChownOfEveryOwnerAndThenAfterPowerCutWithLostOwner() throws Exception {
     killAllNodes();
     runShell(0, "chown -R $(id -u) ..");

@@ -72,6 +72,10 @@ class ForkedWatchTest {
         NodeConfig.newBuilder().setDataDirectory(directory).setListenAddress(address).build());
   }
 
+  private static boolean isBatchFile(Path file) {
+    return file.getFileName().toString().startsWith("batch-");
+  }
+
   private static void waitForHandoff(QuorateNode node) throws Exception {
     TestGateway.waitUntil(
         () ->
@@ -87,15 +91,20 @@ class ForkedWatchTest {
     }
   }
 
-  /** Keeps the marker and the inode of {@code sequence}, so that the only owner resumes. */
+  /**
+   * Keeps the marker, the batch file and the inode of {@code sequence}, as a volume snapshot does,
+   * so that the only owner resumes.
+   */
   private static void copyStore(Path source, Path target) throws IOException {
     for (Path file : MoreFiles.listFiles(Files.createDirectories(target))) {
-      if (!file.endsWith("marker") && !file.endsWith("sequence")) {
+      if (isBatchFile(file)) {
+        Files.move(file, target.resolve("batch-0"));
+      } else if (!file.endsWith("marker") && !file.endsWith("sequence")) {
         Files.delete(file);
       }
     }
     for (Path file : MoreFiles.listFiles(source)) {
-      if (!file.endsWith("marker")) {
+      if (!file.endsWith("marker") && !isBatchFile(file)) {
         Files.write(target.resolve(file.getFileName()), Files.readAllBytes(file));
       }
     }

@@ -2,7 +2,6 @@ package org.quorate.node.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,19 +31,6 @@ public final class JdbcSqliteEngine implements SqliteEngine {
 
   /** Creates the engine. The native library is loaded with the first database. */
   public JdbcSqliteEngine() {}
-
-  /** Only Linux has PID namespaces, which hide a paused holder of the POSIX lock. */
-  @Override
-  public @Nullable Closeable tryLockDirectory(Path directory) throws IOException {
-    if (!"Linux".equals(System.getProperty("os.name"))) {
-      return SqliteEngine.super.tryLockDirectory(directory);
-    }
-    // The monitor excludes loadNativeLibrary, which sets the property for a moment.
-    synchronized (JdbcSqliteEngine.class) {
-      return DescriptorLock.tryLockDirectory(
-          directory, System.getProperty(EXTRACTION_PROPERTY, directory.toString()));
-    }
-  }
 
   @Override
   public Connection openDatabase(Path file) throws IOException {

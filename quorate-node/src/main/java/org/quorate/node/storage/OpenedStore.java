@@ -1,5 +1,6 @@
 package org.quorate.node.storage;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,12 +14,14 @@ public final class OpenedStore {
   private static final ByteString NETWORK_KEY = ByteString.copyFrom(new byte[] {-1, 'n'});
   private static final ByteString MARKER_KEY = ByteString.copyFrom(new byte[] {-1, 'm'});
   private static final ByteString FILE_STATE_KEY = ByteString.copyFrom(new byte[] {-1, 'f'});
+  private static final ByteString BIRTH_TIME_KEY = ByteString.copyFrom(new byte[] {-1, 'b'});
 
   private final SqliteStorage storage;
   private final ByteString networkId;
   private final boolean authentic;
   private final String fingerprint;
   private final String fileState;
+  private final long birthNanos;
 
   OpenedStore(SqliteStorage storage, Path storeDirectory, ByteString networkId) throws IOException {
     this.storage = storage;
@@ -35,9 +38,11 @@ public final class OpenedStore {
     ByteString recordedFingerprint = storage.get(MARKER_KEY);
     // The stores of earlier releases have no file state.
     ByteString recordedFileState = storage.get(FILE_STATE_KEY);
+    BatchFile batchFile = new BatchFile(storeDirectory);
     boolean markerValid =
         recordedFingerprint != null
             && !storage.isRolledBack()
+            && !isRestoredInPlace(storage, batchFile)
             && marker.matchesFingerprint(recordedFingerprint.toStringUtf8())
             && (recordedFileState == null
                 || recordedFileState.toStringUtf8().equals(marker.readFileState()));
@@ -47,8 +52,31 @@ public final class OpenedStore {
       // From here on the check fails for every cause, until recordIdentity is durable.
       marker.replaceMarker();
     }
+    if (!markerValid || batchFile.isMissing()) {
+      batchFile.replaceFiles(storage.getLastSequence());
+    }
     fingerprint = marker.readFingerprint();
     fileState = marker.readFileState();
+    birthNanos = batchFile.readBirthNanos();
+    storage.setBatchFile(batchFile);
+  }
+
+  private static boolean isRestoredInPlace(SqliteStorage storage, BatchFile batchFile) {
+    if (batchFile.showsOtherState(storage.getLastSequence())) {
+      return true;
+    }
+    ByteString recorded = storage.get(BIRTH_TIME_KEY);
+    if (recorded == null) {
+      // The stores of earlier releases have no batch file.
+      return false;
+    }
+    long recordedNanos = Longs.fromByteArray(recorded.toByteArray());
+    long currentNanos = batchFile.readBirthNanos();
+    // Without both times, nothing shows that another program has only changed owners or modes.
+    return batchFile.isMissing()
+        || (recordedNanos == 0 || currentNanos == 0
+            ? storage.isSuspect()
+            : recordedNanos != currentNanos);
   }
 
   /** Returns the store, which the caller closes. */
@@ -69,7 +97,8 @@ public final class OpenedStore {
   }
 
   /**
-   * Returns true if the files may have been restored in place, or have only a new owner or mode.
+   * Returns true if another program has changed the files. In an authentic store that is a new
+   * owner or mode, or a restore that {@link BatchFile} has missed.
    */
   public boolean isSuspect() {
     return storage.isSuspect();
@@ -84,5 +113,6 @@ public final class OpenedStore {
     storage.put(NETWORK_KEY, networkId);
     storage.put(MARKER_KEY, ByteString.copyFromUtf8(fingerprint));
     storage.put(FILE_STATE_KEY, ByteString.copyFromUtf8(fileState));
+    storage.put(BIRTH_TIME_KEY, ByteString.copyFrom(Longs.toByteArray(birthNanos)));
   }
 }

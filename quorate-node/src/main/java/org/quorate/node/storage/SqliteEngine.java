@@ -18,10 +18,13 @@ public interface SqliteEngine {
 
   /**
    * Adds the platform's own lock to a data {@code directory}, for which the JDK has only a POSIX
-   * lock. Returns null if the directory is in use. By default it locks nothing.
+   * lock. Returns null if the directory is in use. The default is {@code flock} through JNA on
+   * Linux, the only system whose PID namespaces hide a paused holder of the POSIX lock.
+   *
+   * @throws IOException if the lock is unavailable, as the default is on Android
    */
   default @Nullable Closeable tryLockDirectory(Path directory) throws IOException {
-    return () -> {};
+    return LinuxCalls.isLinux() ? DescriptorLock.tryLockDirectory(directory) : () -> {};
   }
 
   /** One connection. It is used by one thread at a time, but not always by the same thread. */

@@ -94,6 +94,7 @@ public final class SqliteStorage implements Storage, Closeable {
   /** Receives no writes, and is null unless a checkpoint is in progress. */
   private @Nullable Overlay frozenOverlay;
 
+  private @Nullable BatchFile batchFile;
   private Batch openBatch = new Batch();
   private @Nullable Batch committingBatch;
   private Timer cutTimer = Timer.NONE;
@@ -368,6 +369,15 @@ public final class SqliteStorage implements Storage, Closeable {
     resources.close();
   }
 
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  /** Makes each batch rename {@code file} before it is acknowledged. Precedes the first write. */
+  void setBatchFile(BatchFile file) {
+    batchFile = file;
+  }
+
   boolean isCheckpointing() {
     return frozenOverlay != null;
   }
@@ -508,6 +518,9 @@ public final class SqliteStorage implements Storage, Closeable {
           rowsFileGuard.verifyFile(/* minSize= */ 1);
           if (!batch.entries.isEmpty()) {
             sequenceFile.writeSequence(batchSequence);
+            if (batchFile != null) {
+              batchFile.recordBatch(batchSequence);
+            }
           }
           if (checkpointOverlay != null) {
             redoLog.rotateFile();

@@ -11,8 +11,8 @@ import java.util.UUID;
 import org.quorate.protocol.files.DurableFiles;
 
 /**
- * Tells a store from a copy of it. This is only evidence (R7): a restore that keeps the inode
- * numbers and modification times passes, because it cannot be told from a change of ownership.
+ * Tells a store from a copy of it. A restore that keeps the inode numbers and modification times
+ * passes, and is left to {@link BatchFile} (R7).
  */
 final class StoreMarker {
   private static final String FILE_NAME = "marker";

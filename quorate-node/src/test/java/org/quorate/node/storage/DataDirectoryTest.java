@@ -28,6 +28,10 @@ class DataDirectoryTest {
   private static final ByteString KEY = copyFromUtf8("key");
   private static final int COMMAND_NOT_FOUND = 127;
 
+  /** Gives the batch file the name that it has in the backup, as a power cut can. */
+  private static final String UNDO_RENAMES =
+      "mv data/store/batch-* data/store/$(basename backup/store/batch-*)";
+
   private final ManualLoop loop = new ManualLoop();
   @TempDir private Path root;
   private DataDirectory directory;
@@ -122,10 +126,54 @@ class DataDirectoryTest {
         "cp -a backup/. data",
         "tar -C backup -c . | tar -C data -x --overwrite",
         "rsync -a --inplace backup/ data",
+        "rsync -rc --inplace backup/ data",
+        "rsync -a --inplace --delete backup/store/ data/store",
+        "rm data/store/batch-* && cp -a backup/. data",
+        "rm data/store/batch-* backup/store/batch-* && cp -a backup/. data",
+        "rm backup/store/batch-* && cp -a backup/. data"
+      })
+  void storeCountsAsRestoredAfterRestoreInPlace(String restoreCommand) throws Exception {
+    backUpAndCommitValue();
+
+    runShell("rm data/store/r* && " + restoreCommand);
+
+    verifyRestoredUntilIdentityIsDurable();
+  }
+
+  @Test
+  void recognizesRestoreOfBackupOfRunningStore() throws Exception {
+    commitValue("old");
+    runShell("cp -a data/store backup");
+    commitValue("new");
+    store.getStorage().close();
+
+    runShell("rm data/store/r* && cp -a backup/. data/store");
+
+    verifyRestoredUntilIdentityIsDurable();
+  }
+
+  @Test
+  void storeIsAuthenticAndSuspectAfterChangeOfOwner() throws Exception {
+    backUpAndCommitValue();
+    loop.runFor(Duration.ofMillis(1_100));
+
+    runShell("chown -R $(id -u) data");
+
+    assertThat(reopenStore().isSuspect()).isTrue();
+    assertThat(store.isAuthentic()).isEqualTo(hasBirthTimes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cp -a backup/. data",
+        "tar -C backup -c . | tar -C data -x --overwrite",
+        "rsync -a --inplace backup/ data",
         "rsync -rc --inplace backup/ data"
       })
   void storeIsSuspectAfterRestoreInPlace(String restoreCommand) throws Exception {
     backUpAndCommitValue();
+    runShell(UNDO_RENAMES);
 
     runShell("rm data/store/r* && " + restoreCommand);
 
@@ -141,7 +189,8 @@ class DataDirectoryTest {
   @ValueSource(
       strings = {
         "cp -a data unused && mv data moved && mv moved data",
-        "cp backup/store/sequence data/store"
+        "cp backup/store/sequence data/store",
+        UNDO_RENAMES
       })
   void storeIsNotSuspectAfterPowerCut(String command) throws Exception {
     backUpAndCommitValue();
@@ -150,6 +199,7 @@ class DataDirectoryTest {
     runShell(command);
 
     assertThat(reopenStore().isSuspect()).isFalse();
+    assertThat(store.isAuthentic()).isTrue();
   }
 
   /** These change no content, but leave the same evidence as a restore. */
@@ -185,12 +235,7 @@ class DataDirectoryTest {
 
     runShell(restoreCommand);
 
-    assertThat(reopenStore().isAuthentic()).isFalse();
-    assertThat(store.getStorage().get(KEY)).isEqualTo(copyFromUtf8("old"));
-    store.recordIdentity();
-    assertThat(reopenStore().isAuthentic()).isFalse();
-    commitValue("distrusted");
-    assertThat(reopenStore().isAuthentic()).isTrue();
+    verifyRestoredUntilIdentityIsDurable();
   }
 
   @Test
@@ -225,6 +270,20 @@ class DataDirectoryTest {
       assertThat(files.map(file -> file.getFileName().toString()))
           .containsExactlyInAnyOrder("lock", "store", "damaged-1", "damaged-2");
     }
+  }
+
+  private void verifyRestoredUntilIdentityIsDurable() throws IOException {
+    assertThat(reopenStore().isAuthentic()).isFalse();
+    assertThat(store.getStorage().get(KEY)).isEqualTo(copyFromUtf8("old"));
+    store.recordIdentity();
+    assertThat(reopenStore().isAuthentic()).isFalse();
+    commitValue("distrusted");
+    assertThat(reopenStore().isAuthentic()).isTrue();
+  }
+
+  private boolean hasBirthTimes() throws Exception {
+    String test = "test $(uname) = Linux && test $(stat -c %W .) -gt 0";
+    return new ProcessBuilder("sh", "-c", test).directory(root.toFile()).start().waitFor() == 0;
   }
 
   private OpenedStore openStore(ByteString networkId) throws IOException {

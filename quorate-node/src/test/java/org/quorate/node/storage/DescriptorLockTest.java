@@ -18,11 +18,16 @@ import org.junit.jupiter.api.io.TempDir;
 class DescriptorLockTest {
   private static final String FOREIGN_RECORD = "1 pid:[1]\n";
 
+  /** Implements no lock of its own. */
+  private static final SqliteEngine CUSTOM_ENGINE =
+      file -> new JdbcSqliteEngine().openDatabase(file);
+
   static final class Holder {
     private Holder() {}
 
     public static void main(String[] arguments) throws IOException {
-      try (DataDirectory directory = DataDirectory.lockDirectory(Path.of(arguments[0]))) {
+      try (DataDirectory directory =
+          DataDirectory.lockDirectory(Path.of(arguments[0]), CUSTOM_ENGINE)) {
         System.out.println("locked");
         while (true) {
           try (Stream<Path> files = Files.list(directory.getPath())) {
@@ -52,7 +57,7 @@ class DescriptorLockTest {
           .isZero();
       Files.writeString(directory.resolve("lock"), FOREIGN_RECORD);
 
-      assertThatThrownBy(() -> DataDirectory.lockDirectory(directory).close())
+      assertThatThrownBy(() -> DataDirectory.lockDirectory(directory, CUSTOM_ENGINE).close())
           .isInstanceOf(DataDirectory.InUseException.class);
       assertThat(directory.resolve("lock")).hasContent(FOREIGN_RECORD);
     } finally {

@@ -13,8 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.quorate.testing.KnownBugError;
 
 /** Another process holds the lock, and has read the lock file as a backup would. */
 class DirectoryLockTest {
@@ -95,15 +93,6 @@ class DirectoryLockTest {
     pauseHolder();
 
     assertThat(canLock(directory)).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail(value = "directory-lock-across-containers", withExceptions = KnownBugError.class)
-  void staysLockedByPausedHolderInAnotherPidNamespace() throws IOException {
-    pauseHolder();
-    Files.writeString(directory.resolve("lock"), "1 pid:[1]\n");
-
-    KnownBugError.throwIf(canLock(directory));
   }
 
   @Test

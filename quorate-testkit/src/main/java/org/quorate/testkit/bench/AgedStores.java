@@ -2,6 +2,7 @@ package org.quorate.testkit.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
@@ -12,6 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -176,6 +178,9 @@ final class AgedStores {
         }
       }
       Files.move(store.resolve("marker"), aged.resolve("marker"));
+      try (DirectoryStream<Path> batchFiles = Files.newDirectoryStream(store, "batch-*")) {
+        Files.move(Iterables.getOnlyElement(batchFiles), aged.resolve("batch-0"));
+      }
       Path sequence = aged.resolve("sequence");
       Files.move(
           Files.write(store.resolve("sequence"), Files.readAllBytes(sequence)),

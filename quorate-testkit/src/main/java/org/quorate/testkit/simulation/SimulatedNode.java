@@ -118,11 +118,20 @@ public final class SimulatedNode extends SimulatedPeer {
 
   /** Crashes the node and writes {@code image} over its files, as {@code cp -a} does. */
   public void restoreFilesInPlace(DiskImage image) {
-    replaceDisk(image, /* authentic= */ true, "has its files restored in place");
+    replaceDisk(image, /* authentic= */ false, "has its files restored in place");
     isStoreSuspect = true;
   }
 
-  /** Crashes the node and leaves the evidence of {@link #restoreFilesInPlace}, with no loss. */
+  /**
+   * Like {@link #restoreFilesInPlace}, but the batch file misses the restore, as after a power cut
+   * that has undone its renames. The store is then only suspect.
+   */
+  public void restoreFilesUnrecognized(DiskImage image) {
+    replaceDisk(image, /* authentic= */ true, "has its files restored without recognition");
+    isStoreSuspect = true;
+  }
+
+  /** Crashes the node and makes its store suspect, with no loss. */
   public void changeFileOwner() {
     crash();
     logEvent("has the owner of its files changed");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +27,7 @@ class SuspectStoreScenarioTest extends ForkScenario {
     DiskImage image = nodeA.captureDisk();
     assertCommitted(startCommit(client, createCheckedPut("ada")));
     nodeB.crash();
-    nodeA.restoreFilesInPlace(image);
+    nodeA.restoreFilesUnrecognized(image);
     nodeC.start();
 
     for (int startCount = 0; startCount < 2; startCount++) {
@@ -40,6 +41,22 @@ class SuspectStoreScenarioTest extends ForkScenario {
     nodeB.start();
     cluster.waitUntilSettled();
     verifyRecord(2, "ada");
+  }
+
+  @Test
+  void ownersThatWereAllRestoredInPlaceWaitForOperator() {
+    startCluster(3);
+    Map<SimulatedNode, DiskImage> images =
+        Maps.toMap(cluster.getNodes(), SimulatedNode::captureDisk);
+    assertCommitted(startCommit(createCheckedPut("ada")));
+    images.forEach(SimulatedNode::restoreFilesInPlace);
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(60);
+
+    assertUnreadable(addClient());
+    assertThat(nodeA.getStatus().getWarningsList())
+        .anyMatch(text -> text.contains("restored") && text.contains("quorate recover --invite"));
   }
 
   @ParameterizedTest
@@ -91,7 +108,7 @@ class SuspectStoreScenarioTest extends ForkScenario {
     SimulatedClient client = commitAndRollBackTwoOwners(20);
     List<SimulatedNode> founders = List.of(nodeA, nodeB);
     if (isFileRestore) {
-      founders.forEach(node -> node.restoreFilesInPlace(node.captureDisk()));
+      founders.forEach(node -> node.restoreFilesUnrecognized(node.captureDisk()));
     }
     partition = cluster.isolatePeers(founders);
     founders.forEach(SimulatedNode::start);

@@ -187,16 +187,13 @@ final class MinorityRollbacks implements MessageObserver {
     return count > requireNonNull(resumptionCounts.put(node, count));
   }
 
-  /** Restored files are evidence, so only a restore of every owner can go unnoticed. */
+  /** A node recognizes restored files, so they excuse nothing. */
   private boolean exceedsFaultModel(Victim victim) {
     SimulatedHost host = victim.node().getHost();
     return !excludesOtherFaults
+        && !restoresFiles
         && victim.routes().stream()
-            .anyMatch(
-                route ->
-                    restoresFiles
-                        ? restoredKeys.containsAll(RollbackWitnesses.listOwnerKeys(route))
-                        : !quorums.hasIntactMajority(host, route, restoredKeys));
+            .anyMatch(route -> !quorums.hasIntactMajority(host, route, restoredKeys));
   }
 
   private List<SimulatedNode> rollBackMinority(boolean restoresFiles) {

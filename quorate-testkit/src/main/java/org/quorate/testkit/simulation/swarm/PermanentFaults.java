@@ -107,7 +107,7 @@ final class PermanentFaults {
         context.drawDurationMillis(),
         () -> {
           Consumer<DiskImage> restore =
-              choices.drawChance(0.5) ? victim::restoreFiles : victim::restoreFilesInPlace;
+              choices.drawChance(0.5) ? victim::restoreFiles : victim::restoreFilesUnrecognized;
           if (replaceDisk(victim, () -> restore.accept(image))) {
             onDeferredFault.accept(FaultKind.FILE_RESTORE);
           }
