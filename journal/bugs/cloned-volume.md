@@ -15,7 +15,12 @@ owners and the originals of the moved ones, of which at most a minority counts a
 That still let two clones resume if their original was gone and all owners answered. Co-owners now report incarnations that
 alternate (`DuplicateDetector`), and neither clone resumes until one is stopped.
 
-**Cost.** A node that restarts with a new address and new hardware addresses, as a recreated container may, resumes 3.5 s later.
+**Containers.** A container's hardware address is [left out](one-lost-owner-stops-recreated-containers.md), because recreating it changes that address, and a full restart with one
+lost owner would then need an operator. A container on a cloned host therefore passed. Each start now also records a hash of the host's DMI UUID and of the serial number or WWID of the
+directory's disk, which `/sys` shows inside a container. It is a separate field, so an upgrade is no move. This ran only against a mock of `/sys` and in the simulator, not on a cloned host.
+A container that can read neither, such as one without root on LVM, still sees an exact clone.
+
+**Cost.** A node that restarts with a new address on other hardware resumes 3.5 s later.
 If it is needed while an owner is away, the shard waits for that owner or for an operator.
 [A narrower rule](one-lost-owner-stops-recreated-containers.md) let several clones resume, and was undone.
 
@@ -39,4 +44,4 @@ of a virtual machine, leaves none. Only a wait for every owner would stop it, an
 **Tests.** `ClonedNodeScenarioTest`, with several clones in `clonedMinorityInPartitionDoesNotResume`.
 `cloneWithIdenticalHardwareInPartitionDoesNotResume` is run 1, and is expected to fail.
 
-**Open conditions.** A block-level clone of a node runs where it cannot reach its original. It goes unnoticed if it has the original's address, or its device number and permanent hardware addresses, of which a container has none. Two conflicting transactions can then both commit, as they can if a majority of the owners is cloned. When the sides meet, both stop until an operator chooses one.
+**Open conditions.** A block-level clone of a node runs where it cannot reach its original. It goes unnoticed if it has the original's address, or the same device number, permanent hardware addresses and readable serial numbers. Two conflicting transactions can then both commit, as they can if a majority of the owners is cloned. When the sides meet, both stop until an operator chooses one.

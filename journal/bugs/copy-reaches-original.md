@@ -1,6 +1,6 @@
 # A copy that started before its adoption joined the original network
 
-Known from the documentation, and reproduced with embedded nodes. **Fixed while the copied node runs.**
+Known from the documentation, and reproduced with embedded nodes.
 
 **Symptom.** A copy of a data directory has the identity, the secret and the peers of its original. Started
 at another address, it joined the original network, and routed its clients there.
@@ -10,13 +10,12 @@ address for its status (`CloneGuard`). If another process answers with the same 
 the network until its next start, and its log and status say why. A copy of a running network therefore
 reaches no original.
 
-**What remains.** If the copied node is down and the others run, the copy has the same files and gets the
-same replies as that node restored on a new machine, which [has to rejoin](../../docs/recovery.md) without an operator. Its clients
-hold the original's invite and get the original's answers, and the copy votes only after a handoff, so no commit is lost. A clone of a
-whole volume is not recognized as a copy, and a store of an earlier release has no address yet.
+That took the original's silence as permission, so a copy of a stopped node still joined. A store from another directory that starts at another address now
+also waits for `quorate recover --data-directory DIR --keep-invites`, or an adoption. The command writes the directory's inode number into the marker, so a further copy is not confirmed.
 
-**Cost.** A copied store whose address has changed starts 2 s later.
+**Cost.** A node that is copied to a new address needs that command or an empty directory, and counts as lost until then. A store that is damaged or restored in its own directory
+needs none, because devices change their addresses daily.
 
-**Tests.** `CloneGuardTest`; `copyOfStoppedNodeStaysOutOfRunningNetwork` is expected to fail.
+**What remains.** A copy at its original's address replaces it. A clone of a whole volume is [not recognized as a copy](cloned-volume.md), and a store of release 0.1.0 has no address.
 
-**Open conditions.** A copy of a data directory is meant for a separate network, but starts before its [adoption](../../docs/recovery.md#adopting-a-moved-or-restored-network) and while its original is down. It joins the original network.
+**Tests.** `CloneGuardTest`.

@@ -18,7 +18,7 @@ an outage that names its remedy is better than a lost commit.
 The "locally administered" bit was rejected as the test, because KVM and several clouds set it for virtual machines, whose clones must be recognized.
 The hash has a new field, so an upgrade does not count as a move.
 
-**Cost.** A container on a cloned machine, with the same device number, is no longer recognized as a clone.
+**Cost.** A container on a cloned machine, with the same device number, is recognized as a clone only by [serial numbers](cloned-volume.md).
 
 **What is left.** Owners that have really moved to another machine or device. The shard resumes when the missing owners answer. If they are gone, `status` names the moved nodes and
 `quorate recover --invite FILE`. Containers that keep their addresses are not affected.

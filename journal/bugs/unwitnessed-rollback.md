@@ -73,4 +73,4 @@ Most such restores are [now recognized](../restored-files.md), and resume nothin
 
 **Tests.** `SuspectStoreScenarioTest`, `RestoredFilesProcessTest`, `DataDirectoryTest`, and `VoteSurvivesFileRestore` in the model Restart.
 
-**Open conditions.** One owner that stored a commit returns from an earlier volume snapshot, while all the others that stored it are down. The commit is lost. Restoring the node's files in place does the same on Windows, and in [one case](../../docs/storage.md#moving-backing-up-and-restoring) elsewhere.
+**Open conditions.** One owner that stored a commit returns from an earlier volume snapshot, while all the others that stored it are down. The commit is lost. On Windows, so does a restore in place that deletes the later files and keeps the times.

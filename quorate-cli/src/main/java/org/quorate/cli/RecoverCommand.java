@@ -35,7 +35,8 @@ final class RecoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--keep-invites",
-      description = "With --data-directory: mark the stores for a revival, and do not adopt them.")
+      description =
+          "With --data-directory: mark the stores as moved or restored, and do not adopt them.")
   private boolean keepsInvites;
 
   @Option(

@@ -122,7 +122,7 @@ record StoreAdoption(List<String> bootstrapAddresses, @Nullable Long generation)
       }
     }
     output.println(
-        "Do this on every machine, start the nodes, and run: quorate recover --invite FILE");
+        "Do this on every machine that was moved or restored, and start the nodes. If a shard gets no quorum, run: quorate recover --invite FILE");
   }
 
   private static String describeInvite(Path file, Invite invite, long generation) {

@@ -122,6 +122,7 @@ public final class Adoption {
           store,
           () -> {
             NodeStateMachine.adoptStore(store.getStorage());
+            CloneGuard.clearCopyMark(store.getStorage());
             StoredGeneration.recordGeneration(store.getStorage(), next);
             store.recordIdentity();
           },

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.NodeStore;
+import org.quorate.node.storage.OpenedStore;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.rpc.Requester;
 import org.quorate.protocol.runtime.Counters;
@@ -21,9 +22,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a copied store out of the network while the node that it was copied from is running. The
- * two have one identity and one secret, so the copy's clients would be routed to the original.
- * Every method runs on the event loop.
+ * Keeps a copied store at a new address out of the network until an operator confirms that it
+ * replaces its original, and while that original is running. The two have one identity and one
+ * secret, so the copy's clients would be routed to the original's network. Every method runs on the
+ * event loop.
  */
 final class CloneGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(CloneGuard.class);
@@ -35,24 +37,39 @@ final class CloneGuard {
   /** Nonzero from the first start of a copy until the copy has joined the network. */
   private static final ByteString COPY_KEY = NodeStore.createMetadataKey("unchecked-copy");
 
+  /** The value of {@link #COPY_KEY} for a copy that no operator has confirmed. */
+  private static final long UNCONFIRMED = 1;
+
+  /** Its value for a confirmed copy, and for a store that was restored or damaged in place. */
+  private static final long JOINS_UNLESS_ORIGINAL_ANSWERS = 2;
+
   private final Scheduler scheduler;
   private final NodeStore store;
   private @Nullable String warning;
   private ByteString recordedAddress;
   private boolean hasJoined;
 
-  /** Marks the store as a copy unless {@code isAuthentic}, which holds only at its first start. */
-  CloneGuard(Scheduler scheduler, Storage storage, boolean isAuthentic) {
+  /** Marks {@code opened} as a copy unless it is authentic, which it is from its second start. */
+  CloneGuard(Scheduler scheduler, OpenedStore opened) {
     this.scheduler = scheduler;
-    store = new NodeStore(storage, () -> 0);
+    store = new NodeStore(opened.getStorage(), () -> 0);
     recordedAddress = store.getMessage(ADDRESS_KEY, PeerInfo.parser()).getPeer();
-    if (!isAuthentic) {
-      store.putNumber(COPY_KEY, 1);
+    if (!opened.isAuthentic()) {
+      boolean needsConfirmation =
+          !opened.isConfirmed()
+              && (opened.isInAnotherDirectory() || store.getNumber(COPY_KEY) == UNCONFIRMED);
+      store.putNumber(COPY_KEY, needsConfirmation ? UNCONFIRMED : JOINS_UNLESS_ORIGINAL_ANSWERS);
     }
   }
 
+  /** Lets the adopted {@code storage} start, since its generation cannot reach the original. */
+  static void clearCopyMark(Storage storage) {
+    storage.delete(COPY_KEY);
+  }
+
   /**
-   * Starts {@code machine}, possibly at once, unless the original of a copied store answers.
+   * Starts {@code machine}, possibly at once, unless its store is a copy at a new address that is
+   * unconfirmed or whose original answers.
    *
    * @param endpoints opens an endpoint with another key, since a message to one's own stays local
    */
@@ -75,14 +92,18 @@ final class CloneGuard {
         TIMEOUT_MILLIS,
         reply -> {
           scheduler.schedule(0, endpoint::close);
-          // The earlier address may be another address of this process.
-          if (reply == null
-              || !reply.hasStatusReply()
-              || reply.getStatusReply().getNode().getIncarnation()
-                  == machine.getStatus().getNode().getIncarnation()) {
+          if (reply == null || !reply.hasStatusReply()) {
+            if (store.getNumber(COPY_KEY) == UNCONFIRMED) {
+              reportCopy("node " + original);
+            } else {
+              startMachine(machine);
+            }
+          } else if (reply.getStatusReply().getNode().getIncarnation()
+              == machine.getStatus().getNode().getIncarnation()) {
+            // The earlier address is another address of this process.
             startMachine(machine);
           } else {
-            reportOriginal(original);
+            reportCopy("the running node " + original);
           }
         });
   }
@@ -106,14 +127,14 @@ final class CloneGuard {
     machine.start();
   }
 
-  private void reportOriginal(Peer original) {
+  private void reportCopy(String original) {
     warning =
-        "This store is a copy of the running node "
+        "This store is a copy of "
             + original
             + ", so this node stays out of the network. For a separate network, stop every copy and"
             + " run \"quorate recover --data-directory DIR --generation N --bootstrap HOST:PORT\" on each,"
-            + " with one new random N. To replace"
-            + " that node, stop it and restart this one.";
+            + " with one new random N. To replace that node, stop both, run"
+            + " \"quorate recover --data-directory DIR --keep-invites\" here, and start this one.";
     LOGGER.error(warning);
   }
 }

@@ -3,6 +3,7 @@ package org.quorate.node;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Paths;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -96,15 +97,14 @@ final class NodeIncarnation {
     Environment environment =
         new Environment(runtime.getLoop(), endpoint, new SecureRandom(), runtime.getCounters());
     long location = StoreLocation.computeHash(config.dataDirectory);
-    cloneGuard =
-        runtime.callOnLoop(
-            () -> new CloneGuard(runtime.getLoop(), store.getStorage(), store.isAuthentic()));
+    long serialHash = StoreLocation.hashSerialNumbers(config.dataDirectory, Paths.get("/sys"));
+    cloneGuard = runtime.callOnLoop(() -> new CloneGuard(runtime.getLoop(), store));
     stateMachine =
         runtime.callOnLoop(
             () -> {
               StoredGeneration.checkGeneration(store.getStorage(), invite, config.dataDirectory);
               StoredGeneration.recordGeneration(store.getStorage(), invite);
-              StartLineage.recordLocation(store.getStorage(), location);
+              StartLineage.recordLocation(store.getStorage(), location, serialHash);
               if (store.isSuspect()) {
                 LOGGER.info(
                     "Another program has changed the files of the store in {}",

@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.slf4j.Logger;
@@ -36,6 +38,41 @@ final class StoreLocation {
             .hashString(fileKey + " " + listHardwareAddresses(Paths.get("/sys/class/net")), UTF_8)
             .asLong()
         | 1;
+  }
+
+  /**
+   * Returns a hash of the serial numbers of the machine and of the disk of {@code dataDirectory},
+   * or 0 if {@code sysfsDirectory} shows none. A container sees those of its host, so they stay
+   * when it is recreated, and change when its host is cloned.
+   */
+  static long hashSerialNumbers(Path dataDirectory, Path sysfsDirectory) throws IOException {
+    if (!Files.isDirectory(sysfsDirectory)) {
+      return 0;
+    }
+    List<Path> files = new ArrayList<>();
+    files.add(sysfsDirectory.resolve("class/dmi/id/product_uuid"));
+    if (dataDirectory.getFileSystem().supportedFileAttributeViews().contains("unix")) {
+      long number = (Long) Files.getAttribute(dataDirectory, "unix:dev");
+      long major = number >> 8 & 0xfff;
+      long minor = (number & 0xff) | (number >> 12 & 0xfff00);
+      Path device = sysfsDirectory.resolve("dev/block/" + major + ":" + minor);
+      for (String name : List.of("serial", "wwid", "device/serial", "device/wwid")) {
+        files.add(device.resolve(name));
+        // The parent of a partition is its disk.
+        files.add(device.resolve("..").resolve(name));
+      }
+    }
+    StringBuilder serialNumbers = new StringBuilder();
+    for (Path file : files) {
+      try {
+        serialNumbers.append(new String(Files.readAllBytes(file), UTF_8).trim());
+      } catch (IOException exception) {
+        LOGGER.debug("Cannot read a serial number: {}", exception.toString());
+      }
+    }
+    return serialNumbers.length() == 0
+        ? 0
+        : Hashing.sha256().hashString(serialNumbers, UTF_8).asLong() | 1;
   }
 
   /**

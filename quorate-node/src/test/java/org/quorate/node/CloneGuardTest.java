@@ -3,6 +3,7 @@ package org.quorate.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +14,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Invite;
+import org.quorate.node.storage.DataDirectory;
+import org.quorate.node.storage.TestFiles;
 import org.quorate.protocol.wire.StatusReply;
-import org.quorate.testing.KnownBugError;
 
 /** A copy of a node's directory that starts at another address, without an adoption. */
 @Timeout(120)
@@ -45,7 +46,8 @@ class CloneGuardTest {
   }
 
   @Test
-  void copyJoinsOnlyAtStartAtWhichOriginalIsStopped() throws Exception {
+  void confirmedCopyJoinsOnlyAtStartAtWhichOriginalIsStopped() throws Exception {
+    confirmCopy();
     QuorateNode original = startNode("original");
     assertThat(joinsNetwork("copy")).isFalse();
     assertThat(joinsNetwork("copy")).isFalse();
@@ -55,20 +57,47 @@ class CloneGuardTest {
     assertThat(joinsNetwork("copy")).isTrue();
   }
 
-  /** Such a copy looks like a node that was restored on a new machine, which has to rejoin. */
   @Test
-  @ExpectedToFail(value = "copy-reaches-original", withExceptions = KnownBugError.class)
-  void copyOfStoppedNodeStaysOutOfRunningNetwork() throws Exception {
-    KnownBugError.throwIf(joinsNetwork("copy"));
+  void copyOfStoppedNodeStaysOutOfRunningNetworkUntilConfirmed() throws Exception {
+    assertThat(joinsNetwork("copy")).isFalse();
+    assertThat(joinsNetwork("copy")).isFalse();
+    Files.delete(root.resolve("copy/store/marker"));
+    assertThat(joinsNetwork("copy")).isFalse();
+
+    confirmCopy();
+
+    assertThat(joinsNetwork("copy")).isTrue();
+  }
+
+  @Test
+  void confirmationDoesNotApplyToFurtherCopy() throws Exception {
+    confirmCopy();
+    TestFiles.copyDirectory(root.resolve("copy"), root.resolve("second-copy"));
+
+    assertThat(joinsNetwork("second-copy")).isFalse();
+  }
+
+  @Test
+  void storeThatIsDamagedInPlaceJoinsFromNewAddress() throws Exception {
+    Files.delete(root.resolve("original/store/marker"));
+    Files.delete(root.resolve("original/port"));
+
+    assertThat(joinsNetwork("original")).isTrue();
+  }
+
+  private void confirmCopy() throws IOException {
+    try (DataDirectory directory = DataDirectory.lockDirectory(root.resolve("copy"))) {
+      directory.markStoreAsCopy();
+    }
+  }
+
+  private static boolean isWaiting(StatusReply status) {
+    return status.getWarningsList().toString().contains("--keep-invites");
   }
 
   private boolean joinsNetwork(String name) throws Exception {
     try (QuorateNode node = startNode(name)) {
-      waitForStatus(
-          node,
-          status ->
-              status.getRoutingEntryCount() > 0
-                  || status.getWarningsList().toString().contains("copy of the running node"));
+      waitForStatus(node, status -> status.getRoutingEntryCount() > 0 || isWaiting(status));
       return node.getStatus().getRoutingEntryCount() > 0;
     }
   }

@@ -7,9 +7,12 @@ import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreLocationTest {
   @ParameterizedTest
@@ -24,5 +27,25 @@ class StoreLocationTest {
     }
 
     assertThat(StoreLocation.listHardwareAddresses(sysfsDirectory).isEmpty()).isEqualTo(isOmitted);
+  }
+
+  @ParameterizedTest
+  @EnabledOnOs(OS.LINUX)
+  @ValueSource(strings = {"class/dmi/id/product_uuid", "disk/serial", "disk/partition/device/wwid"})
+  void hashesSerialNumbersOfMachineAndDisk(String name, @TempDir Path sysfsDirectory)
+      throws Exception {
+    String script =
+        "mkdir -p disk/partition dev/block $(dirname $0)"
+            + " && ln -s ../../disk/partition dev/block/$(stat -c %Hd:%Ld .)";
+    ProcessBuilder shell = new ProcessBuilder("sh", "-c", script, name);
+    assertThat(shell.directory(sysfsDirectory.toFile()).start().waitFor()).isZero();
+    assertThat(StoreLocation.hashSerialNumbers(sysfsDirectory, sysfsDirectory)).isZero();
+    Files.writeString(sysfsDirectory.resolve(name), "original\n");
+    long originalHash = StoreLocation.hashSerialNumbers(sysfsDirectory, sysfsDirectory);
+
+    Files.writeString(sysfsDirectory.resolve(name), "clone\n");
+
+    assertThat(StoreLocation.hashSerialNumbers(sysfsDirectory, sysfsDirectory))
+        .isNotIn(originalHash, 0L);
   }
 }

@@ -24,6 +24,7 @@ public final class StartLineage {
   private final List<Lineage.Start> starts;
   private final long incarnation;
   private final long location;
+  private final long serialHash;
   private long evictedSequence;
 
   /**
@@ -38,6 +39,7 @@ public final class StartLineage {
     starts = new ArrayList<>(stored.getStartsList());
     evictedSequence = stored.getEvictedSequence();
     location = stored.getLocation();
+    serialHash = stored.getSerialHash();
     if (!starts.isEmpty()) {
       Lineage.Start last = starts.remove(starts.size() - 1);
       starts.add(
@@ -50,6 +52,7 @@ public final class StartLineage {
         Lineage.Start.newBuilder()
             .setMark(WriteMark.newBuilder().setIncarnation(incarnation))
             .setLocation(location)
+            .setSerialHash(serialHash)
             .build());
     if (isAuthentic) {
       writeStarts();
@@ -58,11 +61,19 @@ public final class StartLineage {
     }
   }
 
-  /** Records a hash of the volume and machine on which {@code storage} is about to start. */
-  public static void recordLocation(Storage storage, long location) {
+  /**
+   * Records a hash of the volume and machine on which {@code storage} is about to start.
+   *
+   * @param serialHash a hash of their serial numbers, or 0 if none is readable
+   */
+  public static void recordLocation(Storage storage, long location, long serialHash) {
     NodeStore store = new NodeStore(storage, () -> 0);
     store.putMessage(
-        KEY, store.getMessage(KEY, Lineage.parser()).toBuilder().setLocation(location).build());
+        KEY,
+        store.getMessage(KEY, Lineage.parser()).toBuilder()
+            .setLocation(location)
+            .setSerialHash(serialHash)
+            .build());
   }
 
   /** Records that the files of {@code storage}, which is about to start, may have been restored. */
@@ -133,7 +144,14 @@ public final class StartLineage {
   /** Returns whether the start of {@code other} was on another volume or machine than this one. */
   public boolean isRelocatedSince(long other) {
     Lineage.Start start = findStart(other);
-    return start != null && start.getLocation() != 0 && start.getLocation() != location;
+    return start != null
+        && (hasChanged(start.getLocation(), location)
+            || hasChanged(start.getSerialHash(), serialHash));
+  }
+
+  /** A hash of 0 is unknown, as in the starts of an earlier release. */
+  private static boolean hasChanged(long earlierHash, long currentHash) {
+    return earlierHash != 0 && currentHash != 0 && earlierHash != currentHash;
   }
 
   /** Returns whether the replicas of {@code other} may lack any vote, being suspect or adopted. */

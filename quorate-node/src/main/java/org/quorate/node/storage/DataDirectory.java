@@ -258,8 +258,11 @@ public final class DataDirectory implements Closeable {
     lock.close();
   }
 
-  /** Makes the store count as a copy at its next start, so that it resumes no replica. */
+  /**
+   * Makes the store count as a copy at its next start, so that it resumes no replica, and confirms
+   * that it replaces its original.
+   */
   public void markStoreAsCopy() throws IOException {
-    new StoreMarker(storeDirectory).replaceMarker();
+    new StoreMarker(storeDirectory).replaceMarker(/* isConfirmed= */ true);
   }
 }

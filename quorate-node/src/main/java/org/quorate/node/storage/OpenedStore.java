@@ -19,6 +19,8 @@ public final class OpenedStore {
   private final SqliteStorage storage;
   private final ByteString networkId;
   private final boolean authentic;
+  private final boolean isInAnotherDirectory;
+  private final boolean isConfirmed;
   private final String fingerprint;
   private final String fileState;
   private final long birthNanos;
@@ -48,9 +50,16 @@ public final class OpenedStore {
                 || recordedFileState.toStringUtf8().equals(marker.readFileState()));
     // The first batch of a store records a fingerprint, so a store without one is empty.
     authentic = markerValid || recordedFingerprint == null;
+    isInAnotherDirectory =
+        recordedFingerprint != null && !marker.matchesDirectory(recordedFingerprint.toStringUtf8());
+    // A confirmation applies until a start has recorded its marker.
+    isConfirmed =
+        recordedFingerprint != null
+            && marker.isConfirmed()
+            && !marker.matchesFingerprint(recordedFingerprint.toStringUtf8());
     if (!markerValid) {
       // From here on the check fails for every cause, until recordIdentity is durable.
-      marker.replaceMarker();
+      marker.replaceMarker(isConfirmed);
     }
     if (!markerValid || batchFile.isMissing()) {
       batchFile.replaceFiles(storage.getLastSequence());
@@ -94,6 +103,16 @@ public final class OpenedStore {
   /** Returns false if the store was copied, restored or rolled back. */
   public boolean isAuthentic() {
     return authentic;
+  }
+
+  /** Returns whether the store was copied from another directory since its last start. */
+  public boolean isInAnotherDirectory() {
+    return isInAnotherDirectory;
+  }
+
+  /** Returns whether {@link DataDirectory#markStoreAsCopy} has run since the store's last start. */
+  public boolean isConfirmed() {
+    return isConfirmed;
   }
 
   /**

@@ -46,13 +46,32 @@ final class StoreMarker {
     // Release 0.1.0 recorded the inode number and the change time of the file before the hash.
     return Files.exists(file)
         && recordedFingerprint.endsWith(" " + readHash())
-        && (recordedFingerprint.startsWith(readIdentity(storeDirectory) + " ")
+        && (matchesDirectory(recordedFingerprint)
             || recordedFingerprint.startsWith(readIdentity(file) + " "));
   }
 
-  /** Durably creates a marker that matches no recorded fingerprint. */
-  void replaceMarker() throws IOException {
-    DurableFiles.replaceFile(file, UUID.randomUUID().toString().getBytes(UTF_8));
+  boolean matchesDirectory(String recordedFingerprint) throws IOException {
+    return recordedFingerprint.startsWith(readIdentity(storeDirectory) + " ");
+  }
+
+  /**
+   * Durably creates a marker that matches no recorded fingerprint.
+   *
+   * @param isConfirmed whether an operator has confirmed that this store replaces its original
+   */
+  void replaceMarker(boolean isConfirmed) throws IOException {
+    String content = (isConfirmed ? formatConfirmation() : "") + UUID.randomUUID();
+    DurableFiles.replaceFile(file, content.getBytes(UTF_8));
+  }
+
+  /** Returns whether the marker was created as confirmed in this directory, and not in another. */
+  boolean isConfirmed() throws IOException {
+    return Files.exists(file)
+        && new String(Files.readAllBytes(file), UTF_8).startsWith(formatConfirmation());
+  }
+
+  private String formatConfirmation() throws IOException {
+    return "confirmed " + readIdentity(storeDirectory) + " ";
   }
 
   private HashCode readHash() throws IOException {

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.node.storage.DataDirectory;
 import org.quorate.protocol.Peer;
 import org.quorate.testkit.cluster.ClusterLayout;
 import org.quorate.testkit.cluster.LocalCluster;
@@ -316,7 +317,10 @@ final class FaultInjector {
             1);
     stopAndRestartNodes(
         List.of(index), unused -> disks.copyNode(index, spare.getNodeDirectory(0)), () -> {});
-    // A copy joins the network only if its original does not answer it at its start.
+    // A copy joins the network only if it is confirmed, and its original does not answer its start.
+    try (DataDirectory copy = DataDirectory.lockDirectory(spare.getNodeDirectory(0))) {
+      copy.markStoreAsCopy();
+    }
     cluster.pauseNode(index);
     try (LocalCluster duplicate =
         LocalCluster.start(spare, FaultTest.LAUNCHER, cluster.getInvite())) {

@@ -55,6 +55,7 @@ public final class SimulatedNode extends SimulatedPeer {
   private boolean isStoreSuspect;
   private boolean diskFull;
   private boolean isArchiveFailing;
+  private long serialHash = 1;
   private long location = 1;
   private long machineId;
 
@@ -154,6 +155,14 @@ public final class SimulatedNode extends SimulatedPeer {
   public void changeLocation() {
     crash();
     location++;
+  }
+
+  /**
+   * Crashes the node and gives its host other serial numbers, which is all that a container sees.
+   */
+  public void changeSerialNumbers() {
+    crash();
+    serialHash++;
   }
 
   /** Crashes the node and moves it to a new address. */
@@ -362,7 +371,7 @@ public final class SimulatedNode extends SimulatedPeer {
     if (isStoreSuspect) {
       StartLineage.suspectStarts(storage);
     }
-    StartLineage.recordLocation(storage, location);
+    StartLineage.recordLocation(storage, location, serialHash);
     Genesis genesis = cluster.getSettings().genesis();
     return new NodeStateMachine(
         environment,

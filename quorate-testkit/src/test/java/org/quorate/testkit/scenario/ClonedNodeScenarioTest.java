@@ -22,10 +22,15 @@ import org.quorate.testkit.simulation.SimulatedPeer;
 
 /** Block-level copies of a node, which pass both rollback checks (R7). */
 class ClonedNodeScenarioTest extends ConflictScenario {
-  @Test
-  void cloneInPartitionDoesNotResume() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cloneInPartitionDoesNotResume(boolean isContainer) {
     SimulatedNode clone = stopClusterAndCloneNodeB();
-    clone.changeLocation();
+    if (isContainer) {
+      clone.changeSerialNumbers();
+    } else {
+      clone.changeLocation();
+    }
 
     assertThat(countCommits(commitOnBothSides(clone))).isOne();
 
