@@ -291,7 +291,7 @@ class CredentialEndToEndTest {
                     "--force",
                     "--timeout=1s")
                 .errors())
-        .contains("only 0 nodes");
+        .contains("only 0 machines");
     restartNode(3, fullInvite);
     assertThatThrownBy(nodes.remove(3).getRetirement()::join).hasMessageContaining("was replaced");
     try (QuorateClient phone =
