@@ -9,6 +9,7 @@ import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.io.SyncFailedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +44,8 @@ final class ChangesCommand extends RecordCommand {
   /** After a signal, a page that the reader does not take in this time is cut off. */
   private static final Duration OUTPUT_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Path OUTPUT_PATH = Path.of("/dev/stdout");
+
   @Option(
       names = "--cursor-file",
       paramLabel = "FILE",
@@ -73,6 +76,7 @@ final class ChangesCommand extends RecordCommand {
   public Integer call() throws IOException {
     checkArgument(!interval.isZero(), "--interval must be at least 1ms");
     cursor = loadCursor();
+    endTornLine();
     return runWithRecordClient(
         client -> {
           if (!follows) {
@@ -176,10 +180,24 @@ final class ChangesCommand extends RecordCommand {
     return isComplete;
   }
 
+  /** A key that is appended to the line that a failed write has left would be unparsable. */
+  private void endTornLine() throws IOException {
+    if (Files.isRegularFile(OUTPUT_PATH)
+        && Files.isReadable(OUTPUT_PATH)
+        && Files.size(OUTPUT_PATH) > 0) {
+      try (RandomAccessFile file = new RandomAccessFile(OUTPUT_PATH.toFile(), "r")) {
+        file.seek(file.length() - 1);
+        if (file.read() != '\n') {
+          getOutput().print("\n");
+        }
+      }
+    }
+  }
+
   /** A cursor that survives a power loss must not be ahead of the lines that do. */
   private static void syncOutputFile() throws IOException {
     try {
-      if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+      if (Files.isRegularFile(OUTPUT_PATH)) {
         FileDescriptor.out.sync();
       }
     } catch (SyncFailedException exception) {

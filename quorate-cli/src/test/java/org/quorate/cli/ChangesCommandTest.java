@@ -81,6 +81,22 @@ class ChangesCommandTest {
     assertThat(cursorFile).doesNotExist();
   }
 
+  /** A full disk or a power loss has cut off the first line of a page. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void startsNewLineAfterTornOutput() throws Exception {
+    Path output = Files.writeString(directory.resolve("events.jsonl"), "{\"key\":\"sl");
+
+    Process process =
+        NodeLauncher.DEFAULT
+            .createCommand(List.of(createArguments(cluster.getInvite())))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(output.toFile()))
+            .start();
+
+    assertThat(process.waitFor()).isZero();
+    assertThat(output).hasContent("{\"key\":\"sl\n" + DRILL.output());
+  }
+
   @Test
   void unavailableShardKeepsItsCursor() throws IOException {
     cluster.stopNode(1);
