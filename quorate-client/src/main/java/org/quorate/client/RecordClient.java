@@ -274,9 +274,10 @@ public interface RecordClient extends AutoCloseable {
    * as it is unreachable.
    *
    * <p>Each snapshot has the guarantees of {@link #getSnapshot(Collection)}. No version in it is
-   * lower than in the one before, and at least one is higher. Commits in quick succession may
-   * appear as one change. The listener runs on a worker thread, one call at a time; if it is slow,
-   * it skips to the newest snapshot. Whatever it throws is logged. {@link Watch#setStateListener}
+   * lower than in the one before, and at least one is higher, except when the watch returns from a
+   * fork to the network's records (see docs/guarantees.md). Commits in quick succession may appear
+   * as one change. The listener runs on a worker thread, one call at a time; if it is slow, it
+   * skips to the newest snapshot. Whatever it throws is logged. {@link Watch#setStateListener}
    * reports outages.
    *
    * @throws IllegalArgumentException if {@code keys} is empty or breaks one of the {@link Limits}
