@@ -41,7 +41,7 @@ exact watermark inside an interval, so no handoff is needed only to close one.
 ## What is left
 
 - A new network has no first watermark for one retention period, so it commits an old ID once
-  instead of calling it expired.
+  instead of calling it expired ([old-id-commits-in-new-network](bugs/old-id-commits-in-new-network.md)).
 - While the ID floor is above network time, an ID that was dated by a local clock may be expired.
 - An idle client whose network time and ID floor have fallen below the first watermark loses one call.
 

@@ -12,4 +12,4 @@ Found by reading; [orphan tombstones](orphan-tombstones.md) listed it as a limit
 
 **Left.** A read still shows a key as never written if only its orphan exists. The hash does not reveal the key's position, so only a second read of every absent key with `/~/` could find it.
 
-**Tests.** `OrphanTombstoneExportTest#noSnapshotHasImportedRecordBesideItsOrphan` and `importReplacesOrphansOfFullBatches`.
+**Tests.** `OrphanTombstoneExportTest#noSnapshotHasImportedRecordBesideItsOrphan` and `importReplacesOrphansOfFullBatches`. `readShowsVersionOfImportedDeletion` is expected to fail.

@@ -18,7 +18,8 @@ Other lines do not tell which side of a floor they are from. A floor therefore l
 | Add the floor to all lines of an export from before a revival | A shard that was created empty has a floor below times in microseconds. The source's later lines would then be skipped, which now apply. |
 | Double every version's room | A floor ahead of the clock lets a second restore of one backup [lower versions](restore-lowers-versions.md). |
 
-**Left.** A source whose versions pass the floor F between two imports still has its later line skipped and named; one import of both lines applies it. For a line outside an export, two histories are equal.
+**Left.** A source whose versions pass the floor F between two imports still has its later line skipped and named; one import of both lines applies it. That includes a chain into a shard that a revival created empty. For a line outside an export, two histories are equal.
 In both, a key was imported with version 1 and then with F − 1, so it is stored at 2F − 1. The line F + 1 is the source's next one and must apply, or it is from an export between the two imports and must not.
 
 **Tests.** `RestoreTest#incrementAboveFloorReplacesRecordOfItsBase` and `laterLineOutsideExportReplacesRestoredRecord`, and `VersionFloorsTest#revivalKeepsOrderOfImportedVersionsAheadOfClock`.
+`RestoreTest#lineAboveFloorOutsideExportReplacesRestoredRecord` is expected to fail.

@@ -1,5 +1,7 @@
 package org.quorate.cli;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.testing.KnownBugError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.cli.CommandResult.runCommand;
 
@@ -112,6 +114,17 @@ class OrphanTombstoneExportTest {
       result.join();
       assertThat(client.getRecord(key).getVersion()).isEqualTo(3);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "orphan-tombstone-import-race", withExceptions = KnownBugError.class)
+  void readShowsVersionOfImportedDeletion() {
+    importDeletions(() -> {});
+
+    VersionedValue record = client.getRecord(KEYS.get(0));
+
+    KnownBugError.throwIf(record.equals(new VersionedValue(0, null)));
+    assertThat(record).isEqualTo(new VersionedValue(2, null));
   }
 
   @Test

@@ -420,6 +420,22 @@ class RestoreTest {
     assertThat(client.getRecord(KEY).getString()).isEqualTo("later");
   }
 
+  @Test
+  @ExpectedToFail(value = "restored-chain-skips-high-version", withExceptions = KnownBugError.class)
+  void lineAboveFloorOutsideExportReplacesRestoredRecord() throws IOException {
+    writeUnpartitionedExport(1_000, "base");
+    Invite invite = startRestoredNode("new", oldInvite);
+    importExport(invite);
+    QuorateClient client = connectClient(invite);
+    Files.writeString(exportFile, formatLine(client.getRecord("absent").getVersion() + 1, "later"));
+
+    CommandResult result =
+        runSuccessfully("import", writeInvite(invite), "--overwrite-older", exportFile.toString());
+
+    KnownBugError.throwIf(result.output().contains("1 skipped"));
+    assertThat(client.getRecord(KEY).getString()).isEqualTo("later");
+  }
+
   /** The versions are modification times in microseconds, a year apart. */
   @Test
   void laterLineOutsideExportReplacesRestoredRecord() throws IOException {

@@ -1,5 +1,7 @@
 package org.quorate.testkit.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.testing.KnownBugError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -50,6 +52,21 @@ final class ForeignIdScenarioTest extends ShardedScenario {
     assertThat(startImport(addClient()).awaitResult()).isEqualTo(new ImportReadiness(false, id));
 
     assertCommitted(startCommit(addClient(), createForeignId(), APPEND));
+  }
+
+  @Test
+  @ExpectedToFail(value = "old-id-commits-in-new-network", withExceptions = KnownBugError.class)
+  void newNetworkExpiresIdFromBeforeRetentionPeriod() {
+    startCluster(3);
+    long millis = createForeignId().getCreationMillis() - Duration.ofDays(8).toMillis();
+    TransactionId id = TransactionId.create(millis, random);
+
+    TransactionResult result = startCommit(addClient(), id, APPEND).awaitResult();
+    startCommit(addClient(), id, APPEND).awaitResult();
+
+    assertThat(cluster.readRecords(List.of(KEY)).get(KEY)).isIn("10", "10x");
+    KnownBugError.throwIf(result.isCommitted());
+    assertThat(result).isEqualTo(new TransactionResult.Expired(id));
   }
 
   @Test
