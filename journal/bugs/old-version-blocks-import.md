@@ -7,7 +7,8 @@ Found by reading; [export-above-import-limit](export-above-import-limit.md) list
 **Cause.** The limit for new input also applied to exports.
 
 **Fix.** The import gives such a record the highest version. A line outside an export is still bad input.
+The first version accepted one in Java, as a model-run tester found (`java-import-accepts-version-above-limit`).
 
 **Cost.** That record's version is lower in the new network. No commit can follow it in either.
 
-**Test.** `ImportExportTest#importsVersionThatOnlyFirstReleasePermitted`.
+**Test.** `ImportExportTest#importsVersionThatOnlyFirstReleasePermitted` and `rejectsVersionAboveLimitWithoutExport`.

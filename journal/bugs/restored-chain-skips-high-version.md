@@ -9,7 +9,11 @@ Found by an independent, model-run test of backups and imports.
 **Fix.** An export of this network without partitions precedes the restore that added them, so all its versions get the floor.
 Other lines do not tell which side of a floor they are from. A floor therefore leaves room for an imported version that is ahead of the clock to double.
 
-**Cost.** Such versions triple at a restore or a first revival, where they doubled. A line above the floor that 0.3.0 has imported into a restored network counts as newer once more.
+**Cost.** Such versions triple at a restore or a first revival, where they doubled.
+
+**A wrong first version.** It added the current floor to every such line, and a model-run tester showed that an old line then replaced a later commit (`old-high-version-overwrites-later-commit`).
+A revival keeps versions from 2^60, and 0.3.0 had imported those above the floor unchanged. The line now gets the restore's floor and rises as a stored version would. It stays unchanged from 2^60,
+or if the stored version is at most 2^32 above it. `lineThatEarlierImportHasNotRaisedReplacesNoLaterCommit` and `lineFromBeforeRestoreRisesAsItsRecordInRevival` test that.
 
 | Rejected on paper | Why |
 |---|---|

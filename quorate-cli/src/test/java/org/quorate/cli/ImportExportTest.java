@@ -470,6 +470,18 @@ class ImportExportTest {
   }
 
   @Test
+  void rejectsVersionAboveLimitWithoutExport() throws IOException {
+    Path invite = Path.of(startNetwork());
+    Map<String, VersionedValue> records = Map.of("a", new VersionedValue(Long.MAX_VALUE, null));
+
+    try (QuorateClient client = QuorateClient.connect(InviteOption.readInvite(invite))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> client.importRecords(records.entrySet().iterator(), counts -> {}))
+          .withMessageContaining("is outside [0, " + Limits.MAX_IMPORTED_VERSION);
+    }
+  }
+
+  @Test
   void expiresIdsOnlyOnceItWritesLineWithVersion() throws IOException {
     String invite = startNetwork();
     runCommand("put", invite, "a", "1");

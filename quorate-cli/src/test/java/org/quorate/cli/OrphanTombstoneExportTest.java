@@ -1,7 +1,5 @@
 package org.quorate.cli;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.quorate.testing.KnownBugError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.cli.CommandResult.runCommand;
 
@@ -21,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.TransactionRequest;
@@ -31,6 +30,7 @@ import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.KeyLayout;
+import org.quorate.testing.KnownBugError;
 
 /** Exports that select an imported deletion of the other layout, but not its key's live record. */
 @Tag("slow")

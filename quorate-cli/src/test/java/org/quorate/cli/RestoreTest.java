@@ -436,6 +436,24 @@ class RestoreTest {
     assertThat(client.getRecord(KEY).getString()).isEqualTo("later");
   }
 
+  /** Release 0.3.0 imported a line of an export as it does one outside an export. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_800_000_000_000_000L, 1_800_000_000_000_000_000L})
+  void lineThatEarlierImportHasNotRaisedReplacesNoLaterCommit(long version) throws IOException {
+    writeUnpartitionedExport(1, "base");
+    Invite invite = startRestoredNode("new", oldInvite);
+    importExport(invite);
+    Files.writeString(exportFile, formatLine(version, "increment"));
+    runSuccessfully("import", writeInvite(invite), "--overwrite-older", exportFile.toString());
+    QuorateClient client = connectClient(invite);
+    client.runTransaction(transaction -> transaction.put(KEY, "later"));
+    writeUnpartitionedExport(version, "increment");
+
+    runSuccessfully("import", writeInvite(invite), "--overwrite-older", exportFile.toString());
+
+    assertThat(client.getRecord(KEY).getString()).isEqualTo("later");
+  }
+
   /** The versions are modification times in microseconds, a year apart. */
   @Test
   void laterLineOutsideExportReplacesRestoredRecord() throws IOException {

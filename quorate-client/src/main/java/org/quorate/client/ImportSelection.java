@@ -129,6 +129,12 @@ final class ImportSelection {
       Map.Entry<String, VersionedValue> record = cursor.readRecord();
       String key = record.getKey();
       Limits.checkImportedRecord(key, record.getValue());
+      checkArgument(
+          !exports.isEmpty() || record.getValue().getVersion() <= Limits.MAX_IMPORTED_VERSION,
+          "nothing was imported: version %s of key \"%s\" is outside [0, %s]",
+          record.getValue().getVersion(),
+          key,
+          Limits.MAX_IMPORTED_VERSION);
       long hash = computeShortHash(key);
       hashes.add(hash);
       if (HashedKeys.isHashedKey(key)) {

@@ -62,12 +62,12 @@ final class RecordImporter {
     }
 
     /** Returns the version in a shard with {@code floor}, or 0 if the item has none. */
-    long raiseVersion(Route route) {
+    long raiseVersion(Route route, VersionedValue stored) {
       if (getVersion() == 0) {
         return 0;
       }
       return precedesFloors
-          ? VersionFloors.addFloor(getVersion(), route)
+          ? VersionFloors.addFloor(getVersion(), route, stored.getVersion())
           : VersionFloors.raiseVersion(getVersion(), route);
     }
 
@@ -76,7 +76,7 @@ final class RecordImporter {
      */
     boolean isMergedInto(VersionedValue row, Route route, long offset) {
       return hasValueOf(row)
-          && raiseVersion(route) == row.getVersion()
+          && raiseVersion(route, row) == row.getVersion()
           && row.getVersion() - route.getVersionFloor() > offset;
     }
 
@@ -349,7 +349,7 @@ final class RecordImporter {
    */
   private static Write createWrite(Item item, VersionedValue current, Route route, long offset) {
     byte[] value = item.record().getBytes();
-    long version = item.raiseVersion(route);
+    long version = item.raiseVersion(route, current);
     if (value == null) {
       return new Write.Delete(Math.max(version - offset, 0));
     }
@@ -358,7 +358,7 @@ final class RecordImporter {
   }
 
   private boolean shouldWrite(Item item, VersionedValue current, Route route) {
-    boolean isNewer = item.raiseVersion(route) > current.getVersion();
+    boolean isNewer = item.raiseVersion(route, current) > current.getVersion();
     if (mode == ImportMode.OVERWRITE || current.getVersion() <= route.getVersionFloor()) {
       return isNewer || !item.hasValueOf(current);
     }

@@ -1,7 +1,6 @@
 package org.quorate.protocol;
 
 import com.google.common.primitives.Longs;
-import org.quorate.api.Limits;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Route;
 
@@ -19,6 +18,9 @@ public final class VersionFloors {
 
   /** A floor that does not rely on the clock is at least this far above every known version. */
   public static final long MIN_GAP = 1L << 39;
+
+  /** Versions that differ by this much are apart by an import, and not by commits. */
+  private static final long MAX_COMMIT_COUNT = 1L << 32;
 
   private static final int MAX_EARLIER_FLOOR_COUNT = 16;
 
@@ -98,9 +100,26 @@ public final class VersionFloors {
     return route.getVersionFloor() + version;
   }
 
-  /** Like {@link #raiseVersion}, for a {@code version} that is known to precede every floor. */
-  public static long addFloor(long version, Route route) {
-    return Math.min(route.getVersionFloor() + version, Limits.MAX_IMPORTED_VERSION);
+  /**
+   * Like {@link #raiseVersion}, for a {@code version} that is known to precede every floor. Release
+   * 0.3.0 stored such a version unchanged if it was above the floor. That stands if {@code
+   * storedVersion} shows it, because the line would otherwise replace the commits since.
+   */
+  public static long addFloor(long version, Route route, long storedVersion) {
+    long raised = raiseVersion(version, route);
+    boolean isStoredUnchanged =
+        raised - route.getVersionFloor() >= MAX_COMMIT_COUNT
+            && storedVersion >= raised
+            && storedVersion - raised < MAX_COMMIT_COUNT;
+    if (version >= MIN_IGNORED_VERSION || isStoredUnchanged) {
+      return raised;
+    }
+    int earlierCount = route.getEarlierVersionFloorsCount();
+    long firstFloor =
+        earlierCount == 0
+            ? route.getVersionFloor()
+            : route.getEarlierVersionFloors(earlierCount - 1);
+    return raiseVersion(firstFloor + version, route);
   }
 
   /** Returns {@code change}, which is version-checked, with both of its versions raised. */

@@ -30,6 +30,17 @@ class VersionFloorsTest {
         .isGreaterThan(floor + VersionFloors.MIN_GAP);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1L << 50, (1L << 60) - 1, 1L << 60, 1L << 62})
+  void lineFromBeforeRestoreRisesAsItsRecordInRevival(long version) {
+    Route.Builder route = Route.newBuilder().setVersionFloor(1L << 44);
+    long restored = VersionFloors.addFloor(version, route.build(), route.getVersionFloor());
+    VersionFloors.replaceFloor(route, 1L << 52);
+    long revived = VersionFloors.raiseVersion(restored, route.build());
+
+    assertThat(VersionFloors.addFloor(version, route.build(), revived + 1)).isEqualTo(revived);
+  }
+
   /** The versions are modification times in microseconds, a year apart. */
   @ParameterizedTest
   @ValueSource(longs = {0, 1L << 44})

@@ -1,7 +1,5 @@
 package org.quorate.testkit.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.quorate.testing.KnownBugError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.Principal;
 import org.quorate.api.RefusalReason;
@@ -25,6 +24,7 @@ import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.transaction.ImportPreparation;
 import org.quorate.protocol.transaction.ImportReadiness;
 import org.quorate.protocol.wire.Record;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
