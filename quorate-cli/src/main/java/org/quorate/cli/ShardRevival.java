@@ -123,10 +123,8 @@ record ShardRevival(
 
   /** Finishes the pending revivals that {@code isApproved} selects, and returns the failures. */
   private List<String> settleShards(
-      QuorateClient client,
-      List<Long> mergedShards,
-      LongPredicate isApproved,
-      boolean skipsBarrier) {
+      QuorateClient client, List<Long> mergedShards, LongPredicate isApproved, boolean skipsBarrier)
+      throws IOException {
     errors.println(
         (skipsBarrier ? "Raising" : "Waiting for the transactions in flight, and then raising")
             + " the versions of the closed shards");
@@ -134,7 +132,7 @@ record ShardRevival(
         client
             .getOperatorCalls()
             .settleShards(
-                client.getNetworkStatus(),
+                collectStatus(client),
                 new RevivalSettlement.Options(
                     isApproved,
                     skipsBarrier,
@@ -243,8 +241,19 @@ record ShardRevival(
     return plans;
   }
 
-  private List<RevivalPlan> collectPlans(QuorateClient client) throws IOException {
+  /** An owner of another wire version looks lost, although it may be serving clients. */
+  private static NetworkStatus collectStatus(QuorateClient client) throws IOException {
     NetworkStatus status = client.getNetworkStatus();
+    String mismatch = client.getOperatorCalls().findVersionMismatch();
+    if (mismatch != null && status.countReachableNodes() > 0) {
+      throw new IOException(
+          "not revived: upgrade or stop every node of another wire version first. " + mismatch);
+    }
+    return status;
+  }
+
+  private List<RevivalPlan> collectPlans(QuorateClient client) throws IOException {
+    NetworkStatus status = collectStatus(client);
     if (status.countReachableNodes() == 0) {
       throw new IOException(
           "no node answered: start the surviving nodes, and use an invite that names one of them");

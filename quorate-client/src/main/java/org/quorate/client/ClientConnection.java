@@ -389,9 +389,14 @@ final class ClientConnection {
         });
   }
 
+  /** Describes a peer of another wire version that has answered within a minute, or is null. */
+  @Nullable String findVersionMismatch() {
+    return endpoint.findVersionMismatch();
+  }
+
   /** Returns {@code problem}, and its likely cause if a node has named one. */
   String explainProblem(String problem) {
-    String mismatch = endpoint.findVersionMismatch();
+    String mismatch = findVersionMismatch();
     if (mismatch != null) {
       return problem + ". " + mismatch;
     }

@@ -51,6 +51,11 @@ public final class OperatorCalls {
     return client.getNetworkStatus(additionalPeers);
   }
 
+  /** Describes a node of another wire version that has answered within a minute, or is null. */
+  public @Nullable String findVersionMismatch() {
+    return connection.findVersionMismatch();
+  }
+
   /** Returns the status of {@code node}, or null if it does not answer within the timeout. */
   public @Nullable StatusReply getNodeStatus(Peer node) {
     return runOperation((session, callback) -> session.fetchStatus(node, timeoutMillis, callback));
