@@ -11,3 +11,5 @@
 **Cost.** `url` must name the gateway's final address.
 
 **Test.** `contract.test.ts`
+
+**Failed attempt.** A redirect first was a permanent error. A second model-run test showed that a proxy's maintenance page then ended the failover. It is now transient (`failover.test.ts`).

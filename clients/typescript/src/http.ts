@@ -55,9 +55,24 @@ const MAX_GATEWAY_TIMEOUT_MS = 60_000;
 const RESPONSE_GRACE_MS = 1_000;
 const MAX_BACKOFF_MS = 1_000;
 
+/** The statuses that reject a request for its content, whether from a gateway or a proxy. */
+const BAD_INPUT_STATUSES = [400, 413, 414, 415, 431];
+
 /** Returns whether repeating the request cannot help. Any other failure may be transient. */
 export function isPermanent(error: unknown): boolean {
-  return error instanceof GatewayError && error.status < 500 && ![408, 429].includes(error.status);
+  if (!(error instanceof GatewayError)) {
+    return false;
+  }
+  // A proxy may answer with a 404 or a redirect while its gateway is down.
+  return error.code === "http"
+    ? BAD_INPUT_STATUSES.includes(error.status)
+    : error.status < 500 && ![408, 429].includes(error.status);
+}
+
+/** Returns whether `answer` is an outcome that its gateway has found no quorum for. */
+function lacksQuorum(status: number, answer: unknown): boolean {
+  const { outcome, reason } = (answer ?? {}) as { outcome?: string; reason?: string };
+  return outcome === "unknown" && (status === 504 || reason === "unavailable");
 }
 
 /**
@@ -66,7 +81,7 @@ export function isPermanent(error: unknown): boolean {
  */
 export function rejectsEveryCopy(error: GatewayError): boolean {
   return (
-    [400, 413, 414, 415, 431].includes(error.status) ||
+    BAD_INPUT_STATUSES.includes(error.status) ||
     (error.code === "forbidden" && error.transactionId !== undefined)
   );
 }
@@ -171,16 +186,21 @@ export class Http {
     const common = { signal, headers: this.#headers, redirect: "manual" } as const;
     const fetchTarget = (path: string, options: RequestInit) =>
       send(new URL(path, this.#baseUrls[index]), { ...options, ...common });
+    const leaveGateway = () => index === this.#gatewayIndex && this.selectNextGateway();
     try {
       const response = await fetchTarget(target, init);
       const clockMs = Number.parseInt(response.headers.get("Quorate-Clock-Ms") ?? "", 10);
       this.#clockOffsetMs = Number.isNaN(clockMs) ? this.#clockOffsetMs : clockMs - Date.now();
-      return await (response.ok
+      const answer = await (response.ok
         ? readSuccess(response)
         : readFailure<T>(response, () => fetchTarget("invite", { method: "GET" })));
+      if (lacksQuorum(response.status, answer)) {
+        leaveGateway();
+      }
+      return answer;
     } catch (error) {
-      if (!isPermanent(error) && index === this.#gatewayIndex) {
-        this.#gatewayIndex = (index + 1) % this.#baseUrls.length;
+      if (!isPermanent(error)) {
+        leaveGateway();
       }
       throw error;
     }

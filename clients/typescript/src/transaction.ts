@@ -92,6 +92,7 @@ export class Execution implements Transaction {
         await waitForNextTask();
       }
     } catch (error) {
+      this.#phase = "returned";
       if (!this.#isStale) {
         throw error;
       }
@@ -186,6 +187,9 @@ export class Execution implements Transaction {
   /**
    * Delivers the newest read first, and an older one only once the function waits again. A read
    * that it never awaits is therefore still pending when it returns after a later one.
+   *
+   * A stale execution gets its reads oldest first, and none after its function has ended, because a
+   * rejection that nothing awaits yet ends a Node.js process.
    */
   async #deliverReads(): Promise<void> {
     if (this.#isDelivering) {
@@ -194,9 +198,11 @@ export class Execution implements Transaction {
     this.#isDelivering = true;
     for (let read = this.#pendingReads.at(-1); read; read = this.#pendingReads.at(-1)) {
       await read.settlement;
+      if (this.#isStale && this.#phase !== "running") {
+        break;
+      }
       if (read === this.#pendingReads.at(-1)) {
-        this.#pendingReads.pop();
-        read.deliver();
+        (this.#isStale ? this.#pendingReads.shift() : this.#pendingReads.pop())?.deliver();
         if (this.#pendingReads.length > 0) {
           await waitForNextTask();
         }

@@ -407,7 +407,7 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
   });
 
   test("reports unknown if only the retry of a commit is rejected", async () => {
-    const statuses = [502, 401];
+    const statuses = [502, 400];
     const fetch = interceptCommits(() => new Response(null, { status: statuses.shift() }));
     const result = await network.createClient({ fetch }).runTransaction(createIncrement("unsure"));
 
@@ -448,12 +448,13 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     });
 
     const result = await client.runTransaction(async (transaction) => {
-      const [stock, price] = [transaction.get("stock"), transaction.get("price")];
-      transaction.put("order", `${(await stock).value} at ${(await price).value}`);
+      const readValue = async (key: string) => (await transaction.get(key)).value;
+      const [stock, price, tax] = ["stock", "price", "tax"].map(readValue);
+      transaction.put("order", `${await stock} at ${await price} and ${await tax}`);
     });
 
     assert.equal(result.outcome, "committed");
-    assert.deepEqual(await readValues("order"), ["1 at null"]);
+    assert.deepEqual(await readValues("order"), ["1 at null and null"]);
   });
 
   test("returns a broken guard, and rejects bad input without a write", async () => {

@@ -1,4 +1,6 @@
 // The client against scripted gateways.
+import assert from "node:assert/strict";
+import { test } from "node:test";
 import { QuorateClient } from "../src/index.js";
 import { testKnownBug } from "./known-bug.js";
 
@@ -14,39 +16,28 @@ function createClient(createFailure: () => Response, answer: object): QuorateCli
   });
 }
 
-testKnownBug(
-  "resolves an ID at the next gateway if the first one reaches no node",
-  {
-    name: "typescript-stays-on-cut-off-gateway",
-    correctResult: "committed",
-    knownWrongResult: "unknown",
-  },
-  async () => {
+for (const [method, status, reason] of [
+  ["resolveOutcome", 504, undefined],
+  ["peekOutcome", 200, "unavailable"],
+] as const) {
+  test(`${method} moves to the next gateway if the first one reaches no node`, async () => {
     const client = createClient(
-      () => Response.json({ id: ID, outcome: "unknown" }, { status: 504 }),
+      () => Response.json({ id: ID, outcome: "unknown", reason }, { status }),
       { id: ID, outcome: "committed" },
     );
-    await client.resolveOutcome(ID);
+    await client[method](ID);
 
-    return client.resolveOutcome(ID);
-  },
-);
+    assert.equal(await client[method](ID), "committed");
+  });
+}
 
-testKnownBug(
-  "reads at the next gateway after a proxy's 404",
-  {
-    name: "typescript-stays-on-proxy-404",
-    correctResult: "free",
-    knownWrongResult: "HTTP status 404",
-  },
-  () =>
-    createClient(() => new Response("404 page not found", { status: 404 }), SNAPSHOT)
-      .getSnapshot(["drill"])
-      .then(
-        (snapshot) => snapshot.get("drill")?.value,
-        (error) => error.message,
-      ),
-);
+for (const status of [302, 404]) {
+  test(`reads at the next gateway after a proxy's ${status}`, async () => {
+    const client = createClient(() => new Response("<h1>Moved</h1>", { status }), SNAPSHOT);
+
+    assert.equal((await client.getSnapshot(["drill"])).get("drill")?.value, "free");
+  });
+}
 
 testKnownBug(
   "locks a function's reads after its first conflict",

@@ -79,8 +79,11 @@ final class LockedExecution implements TransactionBody {
         .orElse(null);
   }
 
-  /** Commits {@code body} under the locks. Returns null if the call had already ended. */
-  @Nullable TransactionResult commitRequest(RequestBody body) {
+  /**
+   * Commits {@code body} under the locks, within the timeout. Returns null if the call had already
+   * ended.
+   */
+  @Nullable TransactionResult commitRequest(RequestBody body, long timeoutMillis) {
     boolean isSubmitted =
         ClientConnection.waitForResult(
             connection.<Boolean>startOperation(
@@ -89,7 +92,8 @@ final class LockedExecution implements TransactionBody {
                   boolean isOpen = !result.isDone() && gate.tryPass();
                   if (isOpen) {
                     request = body;
-                    execute(requireNonNull(context));
+                    requireNonNull(context).limitTimeout(timeoutMillis);
+                    execute(context);
                   }
                   callback.accept(isOpen);
                 }));

@@ -65,7 +65,7 @@ public final class RemoteFunctions {
         && request != null
         && execution.isCoveredBy(request.getExpectedVersions().keySet())) {
       RequestBody body = new RequestBody(request, /* isFromFunction= */ true, callTag, timings);
-      TransactionResult result = execution.commitRequest(body);
+      TransactionResult result = execution.commitRequest(body, client.getTimeoutMillis());
       if (result != null) {
         return new ExecutionResult(result, body.findStaleKey());
       }

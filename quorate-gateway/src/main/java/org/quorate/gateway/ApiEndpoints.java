@@ -213,7 +213,15 @@ final class ApiEndpoints {
       exchange.sendJson(
           412,
           JsonForms.formatFields(
-              ImmutableMap.of("id", id.toString(), "outcome", "unknown", "stale_key", staleKey)));
+              ImmutableMap.of(
+                  "id",
+                  id.toString(),
+                  "outcome",
+                  "unknown",
+                  "stale_key",
+                  staleKey,
+                  "can_rerun",
+                  true)));
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
+import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -15,8 +16,17 @@ import org.slf4j.LoggerFactory;
 
 /** Sends the requests of one call under its ID, and tells its own commit from an earlier call's. */
 final class HttpCommit {
+  /**
+   * The answer to a request.
+   *
+   * @param result null after a stale read
+   * @param canRerun whether the gateway has found that no copy of the request has committed
+   */
+  private record Answer(@Nullable TransactionResult result, boolean canRerun) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpCommit.class);
 
+  private final HttpTransport transport;
   private final Gateways gateways;
   private final HttpWatches watches;
   private final TransactionId id;
@@ -24,11 +34,13 @@ final class HttpCommit {
   private final TimingRecorder timings;
 
   HttpCommit(
+      HttpTransport transport,
       Gateways gateways,
       HttpWatches watches,
       TransactionId id,
       int callTag,
       TimingRecorder timings) {
+    this.transport = transport;
     this.gateways = gateways;
     this.watches = watches;
     this.id = id;
@@ -56,15 +68,15 @@ final class HttpCommit {
             + "?call_tag="
             + callTag
             + (isFromFunction ? "&function=true" : "&allow_empty=true");
-    GatewayCall<Optional<TransactionResult>> call =
+    GatewayCall<Answer> call =
         new GatewayCall<>(
             gateways,
             new GatewayRequest("PUT", target, ApiJson.encodeRequest(request)),
             answer ->
                 isFromFunction && answer.findString("stale_key") != null
-                    ? Optional.empty()
-                    : Optional.of(ApiJson.decodeResult(answer, id)));
-    Optional<Optional<TransactionResult>> answer;
+                    ? new Answer(null, answer.isTrue("can_rerun"))
+                    : new Answer(ApiJson.decodeResult(answer, id), /* canRerun= */ false));
+    Optional<Answer> answer;
     try {
       if (!fetchClock(timeoutMillis)) {
         return new TransactionResult.Unknown(id);
@@ -81,11 +93,33 @@ final class HttpCommit {
       LOGGER.warn("The outcome of transaction {} is unknown: {}", id, call.getProblem());
       return new TransactionResult.Unknown(id);
     }
-    TransactionResult result = answer.get().orElse(null);
+    TransactionResult result = answer.get().result();
+    if (result == null && !answer.get().canRerun()) {
+      try {
+        return findCommit(deadline);
+      } catch (RuntimeException rejection) {
+        return RepeatedCalls.handleRejection(id, rejection);
+      }
+    }
     if (result instanceof TransactionResult.Committed committed) {
       watches.observeCommit(committed.byEarlierCall() ? null : request);
     }
     return result;
+  }
+
+  /**
+   * Returns null if the ID has not committed. A gateway of release 0.3.0 also reports a stale read
+   * that a copy of the request has caused.
+   */
+  private @Nullable TransactionResult findCommit(CallDeadline deadline) {
+    Optional<Outcome> outcome = transport.readOutcome(id, deadline.getRemainingMillis());
+    if (!outcome.isPresent()) {
+      return new TransactionResult.Unknown(id);
+    }
+    // Only a resolution tells whether the commit has this call's tag.
+    return outcome.get() == Outcome.COMMITTED
+        ? cancelFunction(new TransactionResult.Unknown(id), deadline.getRemainingMillis())
+        : null;
   }
 
   /**
@@ -106,7 +140,7 @@ final class HttpCommit {
   }
 
   /** Ends a function's call without a request. Returns {@code refusal} once the ID is aborted. */
-  TransactionResult cancelFunction(TransactionResult.Refused refusal, long timeoutMillis) {
+  TransactionResult cancelFunction(TransactionResult refusal, long timeoutMillis) {
     timings.startGatewayCommit();
     GatewayCall.Decoder<TransactionResult> decoder =
         answer ->

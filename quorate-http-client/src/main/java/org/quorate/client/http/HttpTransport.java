@@ -160,7 +160,7 @@ final class HttpTransport implements ClientTransport {
   }
 
   private HttpCommit createCommit(TransactionId id, int callTag, TimingRecorder timings) {
-    return new HttpCommit(gateways, watches, id, callTag, timings);
+    return new HttpCommit(this, gateways, watches, id, callTag, timings);
   }
 
   @Override
@@ -201,7 +201,7 @@ final class HttpTransport implements ClientTransport {
     return runInBackground(() -> readOutcome(id, timeoutMillis));
   }
 
-  private Optional<Outcome> readOutcome(TransactionId id, long timeoutMillis) {
+  Optional<Outcome> readOutcome(TransactionId id, long timeoutMillis) {
     GatewayCall.Decoder<Outcome> decoder =
         answer -> {
           if ("unavailable".equals(answer.findString("reason"))) {

@@ -29,6 +29,11 @@ final class JsonObject {
     return new JsonObject(JSON.std.anyFrom(text));
   }
 
+  /** Returns false if the field is absent. */
+  boolean isTrue(String name) {
+    return Boolean.TRUE.equals(fields.get(name));
+  }
+
   @Nullable String findString(String name) {
     return fields.get(name) instanceof String text ? text : null;
   }

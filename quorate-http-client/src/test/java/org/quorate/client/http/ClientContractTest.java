@@ -79,6 +79,18 @@ class ClientContractTest extends NetworkTest {
     assertStored(result, /* expectedExecutionCount= */ 1);
   }
 
+  /** A gateway of release 0.3.0 reports a stale read that the request's own commit has caused. */
+  @Test
+  void checksOutcomeAfterUnconfirmedStaleRead() throws IOException {
+    String staleRead = "{\"outcome\":\"unknown\",\"stale_key\":\"" + KEY + "\"}";
+    URI proxy = startRepeatingProxy(call -> call.sendJson(412, staleRead));
+
+    TransactionResult result =
+        network.connectHttp(network.invite, proxy).runTransaction(createBooking(() -> {}));
+
+    assertStored(result, /* expectedExecutionCount= */ 1);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void doesNotRerunFunctionAfterLeavingUdp(boolean isMember) throws IOException {

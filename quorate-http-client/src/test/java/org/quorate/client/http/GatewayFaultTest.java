@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -76,20 +78,29 @@ class GatewayFaultTest extends NetworkTest {
   }
 
   /** A commit that starts just before its deadline, and then waits for the nodes. */
-  @Test
-  void deadlineShortensTimeoutOfGateway() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deadlineShortensTimeoutOfGateway(boolean hasLockedRead) throws Exception {
+    HttpClient http = HttpClient.newHttpClient();
+    TransactionId id = network.operator.createPortableTransactionId();
+    if (hasLockedRead) {
+      URI read =
+          network.gateway.resolve(
+              "/v1/snapshot?key=a&timeout_ms=60000&hold_ms=9000&transaction=" + id);
+      http.send(HttpRequest.newBuilder(read).build(), HttpResponse.BodyHandlers.discarding());
+    }
     long deadlineMillis = System.currentTimeMillis() + 3_000;
     String target =
-        "/v1/transactions/%s?allow_empty=true&timeout_ms=60000&deadline_ms=%s"
-            .formatted(network.operator.createPortableTransactionId(), deadlineMillis);
+        "/v1/transactions/%s?function=true&timeout_ms=60000&deadline_ms=%s"
+            .formatted(id, deadlineMillis);
     HttpRequest request =
         HttpRequest.newBuilder(network.gateway.resolve(target))
             .header("Content-Type", "application/json")
-            .PUT(HttpRequest.BodyPublishers.ofString("{}"))
+            .PUT(HttpRequest.BodyPublishers.ofString("{\"expect\":{\"a\":0}}"))
             .build();
     network.relay.setBlocked(true);
     CompletableFuture<HttpResponse<String>> response =
-        HttpClient.newHttpClient().sendAsync(request, HttpResponse.BodyHandlers.ofString());
+        http.sendAsync(request, HttpResponse.BodyHandlers.ofString());
 
     Thread.sleep(6_000);
     network.relay.setBlocked(false);

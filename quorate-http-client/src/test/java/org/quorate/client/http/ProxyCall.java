@@ -76,8 +76,11 @@ final class ProxyCall {
   }
 
   /** Answers in the gateway's place. */
+  void sendJson(int status, String json) throws IOException {
+    TestNetwork.sendJson(exchange, status, json);
+  }
+
   void sendError(int status, String code) throws IOException {
-    TestNetwork.sendJson(
-        exchange, status, "{\"error\":\"%s\",\"message\":\"from the proxy\"}".formatted(code));
+    sendJson(status, "{\"error\":\"%s\",\"message\":\"from the proxy\"}".formatted(code));
   }
 }

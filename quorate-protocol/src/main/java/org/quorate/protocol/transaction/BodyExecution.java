@@ -131,6 +131,13 @@ final class BodyExecution implements TransactionContext {
   }
 
   @Override
+  public void limitTimeout(long timeoutMillis) {
+    if (call.isCurrentExecution(this)) {
+      call.limitTimeout(timeoutMillis);
+    }
+  }
+
+  @Override
   public void cancel() {
     if (acceptsRequests()) {
       call.getFunctionTimer().endInterval();

@@ -61,13 +61,13 @@ final class Delegation {
   private final TransactionId id;
   private final ByteString encodedId;
   private final TransactionBody body;
-  private final long deadlineMillis;
   private final Set<Long> fingerprints = new HashSet<>();
   private @Nullable SelectionCall selection;
   private @Nullable DelegationSession session;
   private @Nullable Step step;
   private Timer receiptRead = Timer.NONE;
   private Timer noticeTimer = Timer.NONE;
+  private long deadlineMillis;
   private int holdMillis;
 
   private int executionNumber;
@@ -187,6 +187,11 @@ final class Delegation {
   /** Sets {@code DelegationRequest.hold_millis} in all further steps. */
   void setHoldMillis(long holdMillis) {
     this.holdMillis = (int) holdMillis;
+  }
+
+  /** Sets the deadline of all further steps, on the monotonic clock. */
+  void setDeadlineMillis(long deadlineMillis) {
+    this.deadlineMillis = deadlineMillis;
   }
 
   /** Drops the step of an execution that has ended. The delegate keeps its locks for the next. */

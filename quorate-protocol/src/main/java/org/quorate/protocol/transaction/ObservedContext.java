@@ -30,6 +30,11 @@ public record ObservedContext(
   }
 
   @Override
+  public void limitTimeout(long timeoutMillis) {
+    context.limitTimeout(timeoutMillis);
+  }
+
+  @Override
   public void cancel() {
     context.cancel();
   }

@@ -177,6 +177,13 @@ final class TransactionCall implements Attempt.Listener {
     scheduleDeadline();
   }
 
+  void limitTimeout(long timeoutMillis) {
+    if (timeoutMillis < deadlineMillis - context.getMonotonicMillis()) {
+      delegation.setDeadlineMillis(context.getMonotonicMillis() + timeoutMillis);
+      restartTimeout(timeoutMillis);
+    }
+  }
+
   private void scheduleDeadline() {
     long remainingMillis = Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
     // The end of the timeout is kept for turning an open attempt into a definite refusal.

@@ -29,6 +29,9 @@ public interface TransactionContext {
    */
   void commit(TransactionRequest request);
 
+  /** Makes the call end within {@code timeoutMillis}, unless its timeout ends earlier. */
+  void limitTimeout(long timeoutMillis);
+
   /** Ends the transaction without a write. The result is refused, unless the ID has committed. */
   void cancel();
 
