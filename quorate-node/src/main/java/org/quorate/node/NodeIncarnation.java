@@ -98,7 +98,9 @@ final class NodeIncarnation {
         new Environment(runtime.getLoop(), endpoint, new SecureRandom(), runtime.getCounters());
     long location = StoreLocation.computeHash(config.dataDirectory);
     long serialHash = StoreLocation.hashSerialNumbers(config.dataDirectory, Paths.get("/sys"));
-    cloneGuard = runtime.callOnLoop(() -> new CloneGuard(runtime.getLoop(), store));
+    long machineHash = StoreLocation.computeMachineHash(serialHash);
+    cloneGuard =
+        runtime.callOnLoop(() -> new CloneGuard(runtime.getLoop(), store, peer, machineHash));
     stateMachine =
         runtime.callOnLoop(
             () -> {

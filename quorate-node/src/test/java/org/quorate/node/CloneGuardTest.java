@@ -2,7 +2,9 @@ package org.quorate.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,7 +18,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
 import org.quorate.node.storage.DataDirectory;
+import org.quorate.node.storage.OpenedStore;
 import org.quorate.node.storage.TestFiles;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.StatusReply;
 
 /** A copy of a node's directory that starts at another address, without an adoption. */
@@ -83,6 +88,26 @@ class CloneGuardTest {
     Files.delete(root.resolve("original/port"));
 
     assertThat(joinsNetwork("original")).isTrue();
+  }
+
+  /** The store has the public address that a node behind a NAT learns, which does not answer. */
+  @Test
+  void restoredDirectoryJoinsFromItsLocalAddressBehindNat() throws Exception {
+    Peer local = startNode("original").getPeer();
+    nodes.get(nodes.size() - 1).close();
+    Peer learned = new Peer(local.publicKey(), new InetSocketAddress("127.0.0.1", 1));
+    try (DataDirectory directory = DataDirectory.lockDirectory(root.resolve("original"));
+        NodeRuntime runtime = new NodeRuntime(directory)) {
+      OpenedStore store = runtime.openStore(invite, configureNode("original").build().storeOptions);
+      ByteString value = PeerInfo.newBuilder().setPeer(learned.encode()).build().toByteString();
+      runtime.commitWrites(
+          store,
+          () -> store.getStorage().put(CloneGuard.ADDRESS_KEY, value),
+          QuorateNode.COMMIT_TIMEOUT);
+    }
+    TestFiles.copyDirectory(root.resolve("original"), root.resolve("restored"));
+
+    assertThat(joinsNetwork("restored")).isTrue();
   }
 
   private void confirmCopy() throws IOException {

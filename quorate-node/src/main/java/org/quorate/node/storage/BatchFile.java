@@ -3,8 +3,6 @@ package org.quorate.node.storage;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,12 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class BatchFile {
   private static final String NAME_PREFIX = "batch-";
-
-  private static final int AT_FDCWD = -100;
-  private static final int STATX_BTIME = 0x800;
-  private static final int STATX_BYTES = 256;
-  private static final int BIRTH_SECONDS_OFFSET = 80;
-  private static final int BIRTH_NANOS_OFFSET = 88;
 
   private final Path storeDirectory;
 
@@ -85,22 +77,7 @@ final class BatchFile {
     }
   }
 
-  /** Returns the file's birth time in nanoseconds, or 0 unless Linux reports one. */
   long readBirthNanos() {
-    if (!LinuxCalls.isLinux()) {
-      return 0;
-    }
-    ByteBuffer status = ByteBuffer.allocateDirect(STATX_BYTES).order(ByteOrder.nativeOrder());
-    try {
-      LinuxCalls.loadLibrary(storeDirectory)
-          .callFunction("statx", AT_FDCWD, file.toString(), /* flags */ 0, STATX_BTIME, status);
-    } catch (IOException | RuntimeException | LinkageError exception) {
-      // Android has no JNA, and a C library before glibc 2.28 has no statx.
-      LoggerFactory.getLogger(BatchFile.class).debug("{} has no birth time", file, exception);
-      return 0;
-    }
-    return (status.getInt(0) & STATX_BTIME) == 0
-        ? 0
-        : status.getLong(BIRTH_SECONDS_OFFSET) * 1_000_000_000 + status.getInt(BIRTH_NANOS_OFFSET);
+    return BirthTimes.readNanos(file, storeDirectory);
   }
 }

@@ -15,6 +15,7 @@ public final class OpenedStore {
   private static final ByteString MARKER_KEY = ByteString.copyFrom(new byte[] {-1, 'm'});
   private static final ByteString FILE_STATE_KEY = ByteString.copyFrom(new byte[] {-1, 'f'});
   private static final ByteString BIRTH_TIME_KEY = ByteString.copyFrom(new byte[] {-1, 'b'});
+  static final ByteString DIRECTORY_BIRTH_TIME_KEY = ByteString.copyFrom(new byte[] {-1, 'd'});
 
   private final SqliteStorage storage;
   private final ByteString networkId;
@@ -24,6 +25,7 @@ public final class OpenedStore {
   private final String fingerprint;
   private final String fileState;
   private final long birthNanos;
+  private final long directoryBirthNanos;
 
   OpenedStore(SqliteStorage storage, Path storeDirectory, ByteString networkId) throws IOException {
     this.storage = storage;
@@ -40,6 +42,14 @@ public final class OpenedStore {
     ByteString recordedFingerprint = storage.get(MARKER_KEY);
     // The stores of earlier releases have no file state.
     ByteString recordedFileState = storage.get(FILE_STATE_KEY);
+    directoryBirthNanos = marker.readDirectoryBirthNanos();
+    ByteString recordedBirthTime = storage.get(DIRECTORY_BIRTH_TIME_KEY);
+    isInAnotherDirectory =
+        (recordedFingerprint != null
+                && !marker.matchesDirectory(recordedFingerprint.toStringUtf8()))
+            || (recordedBirthTime != null
+                && BirthTimes.areDifferent(
+                    Longs.fromByteArray(recordedBirthTime.toByteArray()), directoryBirthNanos));
     BatchFile batchFile = new BatchFile(storeDirectory);
     boolean markerValid =
         recordedFingerprint != null
@@ -50,8 +60,6 @@ public final class OpenedStore {
                 || recordedFileState.toStringUtf8().equals(marker.readFileState()));
     // The first batch of a store records a fingerprint, so a store without one is empty.
     authentic = markerValid || recordedFingerprint == null;
-    isInAnotherDirectory =
-        recordedFingerprint != null && !marker.matchesDirectory(recordedFingerprint.toStringUtf8());
     // A confirmation applies until a start has recorded its marker.
     isConfirmed =
         recordedFingerprint != null
@@ -105,7 +113,7 @@ public final class OpenedStore {
     return authentic;
   }
 
-  /** Returns whether the store was copied from another directory since its last start. */
+  /** Returns whether a store that is not authentic was copied from another directory. */
   public boolean isInAnotherDirectory() {
     return isInAnotherDirectory;
   }
@@ -133,5 +141,7 @@ public final class OpenedStore {
     storage.put(MARKER_KEY, ByteString.copyFromUtf8(fingerprint));
     storage.put(FILE_STATE_KEY, ByteString.copyFromUtf8(fileState));
     storage.put(BIRTH_TIME_KEY, ByteString.copyFrom(Longs.toByteArray(birthNanos)));
+    storage.put(
+        DIRECTORY_BIRTH_TIME_KEY, ByteString.copyFrom(Longs.toByteArray(directoryBirthNanos)));
   }
 }

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.quorate.protocol.files.DurableFiles;
 
 /**
@@ -60,14 +63,23 @@ final class StoreMarker {
    * @param isConfirmed whether an operator has confirmed that this store replaces its original
    */
   void replaceMarker(boolean isConfirmed) throws IOException {
-    String content = (isConfirmed ? formatConfirmation() : "") + UUID.randomUUID();
+    String prefix = isConfirmed ? formatConfirmation() + readDirectoryBirthNanos() + " " : "";
+    String content = prefix + UUID.randomUUID();
     DurableFiles.replaceFile(file, content.getBytes(UTF_8));
   }
 
   /** Returns whether the marker was created as confirmed in this directory, and not in another. */
   boolean isConfirmed() throws IOException {
-    return Files.exists(file)
-        && new String(Files.readAllBytes(file), UTF_8).startsWith(formatConfirmation());
+    String content = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+    Matcher matcher =
+        Pattern.compile(Pattern.quote(formatConfirmation()) + "(\\d+) ").matcher(content);
+    Long birthNanos = matcher.lookingAt() ? Longs.tryParse(matcher.group(1)) : null;
+    return birthNanos != null && !BirthTimes.areDifferent(birthNanos, readDirectoryBirthNanos());
+  }
+
+  /** XFS gives the same inode number to the same path on each new volume. */
+  long readDirectoryBirthNanos() {
+    return BirthTimes.readNanos(storeDirectory, storeDirectory);
   }
 
   private String formatConfirmation() throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -236,6 +237,26 @@ class DataDirectoryTest {
     runShell(restoreCommand);
 
     verifyRestoredUntilIdentityIsDurable();
+  }
+
+  /** A copy on a new XFS volume has the recorded inode number, and another birth time. */
+  @Test
+  void directoryWithOtherBirthTimeIsAnotherDirectory() throws Exception {
+    assumeTrue(hasBirthTimes());
+    commitValue("first");
+    assertThat(reopenStore().isInAnotherDirectory()).isFalse();
+    store
+        .getStorage()
+        .put(OpenedStore.DIRECTORY_BIRTH_TIME_KEY, ByteString.copyFrom(Longs.toByteArray(1)));
+    store.getStorage().sync(() -> {});
+    loop.waitUntil(() -> store.getStorage().getBacklogBytes() == 0);
+    directory.markStoreAsCopy();
+    assertThat(reopenStore().isConfirmed()).isTrue();
+
+    runShell("sed -i -E 's/^(confirmed [0-9]+) [0-9]+/\\1 1/' data/store/marker");
+
+    assertThat(reopenStore().isInAnotherDirectory()).isTrue();
+    assertThat(store.isConfirmed()).isFalse();
   }
 
   @Test
