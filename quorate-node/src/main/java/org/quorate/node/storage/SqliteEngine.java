@@ -24,7 +24,15 @@ public interface SqliteEngine {
    * @throws IOException if the lock is unavailable, as the default is on Android
    */
   default @Nullable Closeable tryLockDirectory(Path directory) throws IOException {
-    return LinuxCalls.isLinux() ? DescriptorLock.tryLockDirectory(directory) : () -> {};
+    try {
+      return LinuxCalls.isLinux() ? DescriptorLock.tryLockDirectory(directory) : () -> {};
+    } catch (NoClassDefFoundError error) {
+      throw new IOException(
+          "cannot lock "
+              + directory
+              + ": add JNA to the class path, or implement SqliteEngine.tryLockDirectory",
+          error);
+    }
   }
 
   /** One connection. It is used by one thread at a time, but not always by the same thread. */
