@@ -7,12 +7,14 @@ on one node and on three. An outage of 1 s with an uncached `marker` truncated t
 
 **Cause.** The uncached blocks failed in each of the five passes, and the cached ones counted as proof that the device worked. The wrong guess was that a lost volume also fails its syncs.
 
-**Fix.** Between the passes, an `O_DIRECT` read of one of the first 16 blocks of `rows.db` must succeed. That now applies to lost pages too, and not only to a table that does not open.
+**Fix.** Between the passes, `rows.db` is evicted from the page cache with `posix_fadvise`, and most of 16 evenly spaced blocks must then be readable. That applies to lost pages too, and not only to a table that does not open.
+
+**An attempt that failed.** One `O_DIRECT` read as the proof. It [can come from the cache](cached-direct-read-discards-rows.md), and it [broke the start](direct-read-fails-start.md).
 
 **Rejected.** Spreading the passes over time, which only moves the length of the outage that loses data.
 
-**Cost.** Where that read is impossible, as on Android or with blocks above 4 KiB, a real bad sector keeps the node from starting, and the error says what to remove.
+**Cost.** On Android, macOS and Windows, or if half of `rows.db` is unreadable, a real bad sector keeps the node from starting, and the error says what to remove.
 
-**What is left.** A volume of several devices of which one fails reads for a while, and a file system that serves `O_DIRECT` from its cache. Their failing blocks look like bad sectors. Neither was run.
+**What is left.** A volume of several devices of which one fails reads for a while, and a file system that ignores the eviction, as ZFS may. Their failing blocks look like bad sectors. Neither was run.
 
 **Test.** `ReadErrorTest.readOutageDiscardsNothing`.

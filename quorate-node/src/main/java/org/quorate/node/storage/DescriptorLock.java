@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * stays when the process closes another one, and needs no renewal by a process that may be paused.
  */
 final class DescriptorLock implements Closeable {
-  private static final int O_RDONLY = 0;
   private static final int LOCK_EX = 2;
   private static final int LOCK_NB = 4;
   private static final int LOCK_UN = 8;
@@ -23,7 +22,7 @@ final class DescriptorLock implements Closeable {
 
   private DescriptorLock(LinuxCalls calls, Path directory) {
     this.calls = calls;
-    descriptor = calls.callFunction("open", directory.toString(), O_RDONLY);
+    descriptor = calls.callFunction("open", directory.toString(), LinuxCalls.O_RDONLY);
   }
 
   /** Locks {@code directory}; returns null if it is in use. */

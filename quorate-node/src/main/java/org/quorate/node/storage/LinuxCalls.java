@@ -1,12 +1,16 @@
 package org.quorate.node.storage;
 
 import com.sun.jna.Function;
+import com.sun.jna.LastErrorException;
 import com.sun.jna.NativeLibrary;
+import com.sun.jna.NativeLong;
 import java.io.IOException;
 import java.nio.file.Path;
 
 /** The functions of Linux's C library that the JDK lacks, through JNA. */
 final class LinuxCalls {
+  static final int O_RDONLY = 0;
+  private static final int POSIX_FADV_DONTNEED = 4;
   private static final String EXTRACTION_PROPERTY = "jna.tmpdir";
 
   private final NativeLibrary library;
@@ -47,6 +51,21 @@ final class LinuxCalls {
           System.clearProperty(EXTRACTION_PROPERTY);
         }
       }
+    }
+  }
+
+  /** Drops the clean pages of {@code file} from the page cache. */
+  void evictFile(Path file) throws IOException {
+    try {
+      int descriptor = callFunction("open", file.toString(), O_RDONLY);
+      NativeLong zero = new NativeLong(0);
+      int errorNumber = callFunction("posix_fadvise", descriptor, zero, zero, POSIX_FADV_DONTNEED);
+      callFunction("close", descriptor);
+      if (errorNumber != 0) {
+        throw new LastErrorException(errorNumber);
+      }
+    } catch (LastErrorException exception) {
+      throw new IOException("cannot evict " + file + ": " + exception.getMessage(), exception);
     }
   }
 

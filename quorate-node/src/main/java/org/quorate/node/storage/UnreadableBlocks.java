@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
@@ -27,7 +25,7 @@ final class UnreadableBlocks {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(UnreadableBlocks.class);
   private static final int BLOCK_BYTES = PageTable.DISK_PAGE_BYTES;
-  private static final int MAX_PROBE_COUNT = 16;
+  private static final int PROBE_COUNT = 16;
 
   /** Reads one block of a file. A test overrides it to inject errors. */
   static class Reader {
@@ -37,14 +35,12 @@ final class UnreadableBlocks {
       channel.read(ByteBuffer.allocate(BLOCK_BYTES), offset);
     }
 
-    /** Reads with O_DIRECT, whose option the API of Android lacks. */
-    void readUncachedBlock(Path file, long offset)
-        throws IOException, ReflectiveOperationException {
-      Object direct =
-          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-      try (FileChannel channel = FileChannel.open(file, (OpenOption) direct)) {
-        readBlock(file, channel, offset);
+    /** Drops the clean pages of {@code file} from the page cache. Only Linux with JNA can. */
+    void evictFile(Path file) throws IOException {
+      if (!LinuxCalls.isLinux()) {
+        throw new IOException("only Linux can drop a file from the page cache");
       }
+      LinuxCalls.loadLibrary(file.resolveSibling(".")).evictFile(file);
     }
   }
 
@@ -95,29 +91,38 @@ final class UnreadableBlocks {
     return first;
   }
 
-  /** While a device fails every read, its uncached blocks look like bad sectors in each pass. */
+  /**
+   * While a device fails every read, its uncached blocks look like bad sectors in each pass. Most
+   * blocks of a sample must therefore be readable after their eviction, which a few may escape.
+   */
   private void verifyDeviceIsReadable(Set<Path> failingFiles) throws IOException {
     Path file = directory.resolve(RowTableOpener.FILE_NAME);
     IOException error =
         new IOException(
             "reads of "
                 + failingFiles
-                + " fail, and no uncached read succeeds; repair the volume, or remove "
+                + " fail, and the device does not serve uncached reads; repair the volume, or remove "
                 + directory
                 + " if co-owners have its records");
-    for (long index = 0;
-        index < Math.min(MAX_PROBE_COUNT, Files.size(file) / BLOCK_BYTES);
-        index++) {
-      try {
-        reader.readUncachedBlock(file, index * BLOCK_BYTES);
-        return;
-      } catch (IOException
-          | ReflectiveOperationException
-          | UnsupportedOperationException exception) {
-        error.addSuppressed(exception);
+    int readableCount = 0;
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.force(/* metaData= */ false);
+      reader.evictFile(file);
+      long blockCount = channel.size() / BLOCK_BYTES;
+      for (int index = 0; index < PROBE_COUNT && blockCount > 0; index++) {
+        try {
+          reader.readBlock(file, channel, index * blockCount / PROBE_COUNT * BLOCK_BYTES);
+          readableCount++;
+        } catch (IOException exception) {
+          error.addSuppressed(exception);
+        }
       }
+    } catch (IOException | LinkageError exception) {
+      error.addSuppressed(exception);
     }
-    throw error;
+    if (readableCount <= PROBE_COUNT / 2) {
+      throw error;
+    }
   }
 
   private Map<Path, BitSet> scanFiles(List<Path> files) throws IOException {

@@ -21,6 +21,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +32,7 @@ import org.quorate.node.QuorateNode;
 import org.quorate.protocol.runtime.CorruptStoreException;
 
 /** Reads fail with EIO, for a while or for good, and no byte of the store has changed. */
+@EnabledOnOs(OS.LINUX)
 class ReadErrorTest {
   private final Map<ByteString, ByteString> expected = createModel();
   private final ManualLoop loop = new ManualLoop();
@@ -114,7 +117,7 @@ class ReadErrorTest {
 
     assertThatThrownBy(() -> openStorage(1 << 20))
         .isInstanceOf(IOException.class)
-        .hasMessageContainingAll(uncachedFile.toString(), "no uncached read succeeds");
+        .hasMessageContainingAll(uncachedFile.toString(), "does not serve uncached reads");
 
     isDeviceFailing = false;
     isBlockFailing = (file, offset) -> false;
@@ -187,20 +190,21 @@ class ReadErrorTest {
         loop,
         RedoLog.Syncer.FDATASYNC,
         new UnreadableBlocks.Reader() {
+          private Path evictedFile;
+
           @Override
           void readBlock(Path file, FileChannel channel, long offset) throws IOException {
-            throwIf(isBlockFailing.test(file, offset));
+            // A journal pins the first block in the cache.
+            if (isBlockFailing.test(file, offset)
+                || (isDeviceFailing && offset > 0 && file.equals(evictedFile))) {
+              throw new IOException("Input/output error");
+            }
           }
 
           @Override
-          void readUncachedBlock(Path file, long offset) throws IOException {
-            throwIf(isDeviceFailing || isBlockFailing.test(file, offset));
-          }
-
-          private void throwIf(boolean isFailing) throws IOException {
-            if (isFailing) {
-              throw new IOException("Input/output error");
-            }
+          void evictFile(Path file) throws IOException {
+            super.evictFile(file);
+            evictedFile = file;
           }
         },
         () -> {});
