@@ -2,7 +2,7 @@
 
 **Open.** Found by a model-run reading of the docs and the journal.
 
-**How it showed.** A repair waits 120 s beside a slow refill. After 12 of 40 nodes were cut off for 45 s, all shards return to their owners within 75 s only in a young network. At an age of 5 minutes it takes 270 s in the simulator.
+**How it showed.** A repair waits 120 s beside a slow refill. After 12 of 40 nodes were cut off for 45 s, all shards return to their owners within 75 s only in a young network. At an age of 5 minutes it takes 270 s in the simulator, and with 3 of 4 seeds a shard is also copied to a node that had never owned it.
 
 **Cause.** For the second case, the limit on newcomers keeps returning [owners](../owners.md) out, for longer in an older network.
 

@@ -231,8 +231,10 @@ class ForkedLockScenarioTest extends ForkScenario {
                     matchMessage(
                         message -> message.getOutcomeAnnouncement().getDecision().getAbandon())));
 
+    awaitLocks(KEY, 1, nodeC);
     outcomes.release();
     cluster.runFor(Duration.ofMillis(100));
+    assertThat(NodeState.countStoredLocks(nodeC, KEY)).isOne();
     accepts.release();
 
     assertCommitted(call);

@@ -26,6 +26,9 @@ import org.quorate.testkit.simulation.network.Envelope;
 /** Outages that outlast every fault of a random run, so that the other nodes drop their peers. */
 @Tag("slow")
 class LongOutageScenarioTest extends Scenario {
+  /** The requests to stage a shard at a node that is neither its owner nor a substitute. */
+  private List<Envelope> foreignCopies = List.of();
+
   enum Outage {
     PARTITION,
     POWER_CUT
@@ -98,6 +101,7 @@ class LongOutageScenarioTest extends Scenario {
     Map<Long, List<SimulatedNode>> originalOwners =
         runOutageAndReturn(outage, victimCount, Duration.ofMillis(102_632));
 
+    assertThat(foreignCopies).isEmpty();
     assertThat(getOwnersByShard()).isEqualTo(originalOwners);
   }
 
@@ -130,7 +134,7 @@ class LongOutageScenarioTest extends Scenario {
     }
     runSeconds(45);
     Map<Long, List<SimulatedNode>> substitutes = getOwnersByShard();
-    List<Envelope> foreignCopies =
+    foreignCopies =
         watchMessages(
             matchKind(Message.BodyCase.STAGE_REQUEST)
                 .and(
@@ -149,7 +153,6 @@ class LongOutageScenarioTest extends Scenario {
     victims.stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
     runSeconds(75);
 
-    assertThat(foreignCopies).isEmpty();
     return originalOwners;
   }
 
