@@ -46,6 +46,9 @@ final class Reachability {
   /** Loss and partitions must not end reachability, so only rounds whose peer answered count. */
   private static final int LAPSE_ROUND_COUNT = 7;
 
+  /** The same for a node that only its siblings have reached, and that may already own shards. */
+  private static final int UNCONFIRMED_LAPSE_ROUND_COUNT = WARNING_ROUND_COUNT - FIRST_ROUND_COUNT;
+
   private static final int REPORT_NEIGHBOR_COUNT = 3;
 
   private final Environment environment;
@@ -59,6 +62,7 @@ final class Reachability {
   private @Nullable Peer latestResponder;
   private boolean hasOtherMachineAnswered;
   private boolean wasReached;
+private boolean wasReachedOnlyBySibling;
   private long token;
 
   /** Stops the running check, or the wait for the next one. */
@@ -100,7 +104,7 @@ final class Reachability {
 
   /** Returns whether peers that answer this node have repeatedly failed to reach it. */
   boolean hasLapsed() {
-    return answeredRoundCount >= LAPSE_ROUND_COUNT;
+    return answeredRoundCount >= (wasReachedOnlyBySibling ? UNCONFIRMED_LAPSE_ROUND_COUNT : LAPSE_ROUND_COUNT);
   }
 
   void setPolicy(AddressPolicy next) {
@@ -122,10 +126,12 @@ final class Reachability {
    */
   void recordResponder(long machineId, Peer responder, ByteString observedPeer) {
     boolean isOtherMachine = machineId != table.getOwnMachineId();
-    if (hasOtherMachineAnswered && !isOtherMachine) {
+    // The only other machine may have stopped before its first probe.
+    boolean isAloneAgain = !wasReached && isUnreachable() && answeredRoundCount == 0 && !table.hasOtherMachine();
+    if (hasOtherMachineAnswered && !isOtherMachine && !isAloneAgain) {
       return;
     }
-    boolean isFirst = latestResponder == null || (isOtherMachine && !hasOtherMachineAnswered);
+    boolean isFirst = latestResponder == null || isOtherMachine != hasOtherMachineAnswered;
     if (!observedPeer.isEmpty()) {
       recordObservation(Peer.decode(observedPeer).address());
     }
@@ -165,6 +171,7 @@ final class Reachability {
     }
     self = reached;
     wasReached = true;
+wasReachedOnlyBySibling = !hasOtherMachineAnswered;
     failedRoundCount = 0;
     answeredRoundCount = 0;
     token++;

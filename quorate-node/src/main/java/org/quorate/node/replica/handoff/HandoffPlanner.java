@@ -133,6 +133,10 @@ public final class HandoffPlanner {
     }
     List<Candidate> candidates = new ArrayList<>(owners);
     List<Candidate> outsiders = describeOutsiders(closest);
+    if (replica.getConfiguration().getAwaitsOwners() && Iterables.all(owners, Candidate::isLive)) {
+      // The shard has no load yet, and no other machine may have reached the founder's siblings.
+      outsiders.removeIf(peer -> OwnerSelection.sharesMachine(peer, owners));
+    }
     long failedMillis = measureFailure(owners);
     if (isSlow == null
         && failedMillis >= FailureDetector.GRACE_MILLIS
