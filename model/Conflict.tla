@@ -43,8 +43,9 @@ IsIndependent(own, rival) ==
 Prevails(own, rival) ==
   CASE Weakening = "EveryConflictStops" -> FALSE
     [] Weakening = "LargerChainPrevails" -> Cardinality(own.owners) > Cardinality(rival.owners)
-    [] Weakening = "IgnoreIndependentRival" -> IsIndependent(own, rival)
-    [] OTHER -> IsIndependent(own, rival) /\ ~IsIndependent(rival, own)
+    [] Weakening = "IgnoreIndependentRival" -> IsIndependent(own, rival) /\ own.time <= rival.time
+    [] Weakening = "LaterChainPrevails" -> IsIndependent(own, rival) /\ ~IsIndependent(rival, own)
+    [] OTHER -> IsIndependent(own, rival) /\ ~IsIndependent(rival, own) /\ own.time <= rival.time
 
 Rejects(own, rival) ==
   IF Weakening = "RejectLaterEpochs" THEN own.rejectedEpoch > 0 ELSE rival.epoch <= own.rejectedEpoch
@@ -68,21 +69,21 @@ Serves(name) == chains[name] # <<>> /\ name \notin yielded /\ IsMajority(GetVote
 
 -----------------------------------------------------------------------------
 
-CreateFirst(voters) ==
-  [epoch |-> 1, depth |-> 0, owners |-> Founders, participants |-> voters, rejectedEpoch |-> 0]
+CreateFirst(voters, time) ==
+  [epoch |-> 1, time |-> time, depth |-> 0, owners |-> Founders, participants |-> voters, rejectedEpoch |-> 0]
 
 Init ==
   /\ \E voters \in {{1, 2}, Founders} :
-       /\ chains = [real |-> <<CreateFirst(voters)>>, fork |-> <<>>]
+       /\ chains = [real |-> <<CreateFirst(voters, 1)>>, fork |-> <<>>]
        /\ joined = [real |-> voters, fork |-> {}]
   /\ stored = [name \in Names |-> [node \in Nodes |-> 0]]
   /\ yielded = {} /\ hasMet = FALSE /\ isMinority = TRUE
 
 StartFork ==
   /\ ~HasForked
-  /\ \E voters \in SUBSET Founders :
+  /\ \E voters \in SUBSET Founders, time \in {0, 2} :
        /\ IsMajority(voters, Founders)
-       /\ chains' = [chains EXCEPT !.fork = <<CreateFirst(voters)>>]
+       /\ chains' = [chains EXCEPT !.fork = <<CreateFirst(voters, time)>>]
        /\ joined' = [joined EXCEPT !.fork = voters]
   /\ UNCHANGED <<stored, yielded, hasMet>>
 
@@ -144,9 +145,12 @@ HasForkOutgrown == \E index \in DOMAIN chains.fork : IsMajority(joined.fork \ jo
 
 IsRealChainIntact == Serves("real") /\ GetVoters("real") = GetRunning("real")
 
-MinorityStopsNothing == isMinority /\ ~HasForkOutgrown => IsRealChainIntact
+(* The fork has resumed first, or its clocks were behind. *)
+SeemsForkOlder == HasForked /\ GetCurrent("fork").time < GetCurrent("real").time
 
-RealChainIsKept == isMinority => "real" \notin yielded
+MinorityStopsNothing == isMinority /\ ~SeemsForkOlder /\ ~HasForkOutgrown => IsRealChainIntact
+
+RealChainIsKept == isMinority \/ ~SeemsForkOlder => "real" \notin yielded
 
 OneChainIsKept == yielded # Names
 

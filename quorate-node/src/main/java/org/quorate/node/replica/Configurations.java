@@ -26,9 +26,10 @@ public final class Configurations {
    * Returns {@code planned} with the fields that R7 derives from their predecessor {@code replica}.
    *
    * @param resumption null unless a resumed owner is among those that promised the ballot
+   * @param nowMillis the network time
    */
   public static Successors completeSuccessors(
-      Replica replica, Successors planned, @Nullable Resumption resumption) {
+      Replica replica, Successors planned, @Nullable Resumption resumption, long nowMillis) {
     Configuration predecessor = replica.getConfiguration();
     Successors.Builder successors = Successors.newBuilder();
     for (Configuration configuration : planned.getConfigurationsList()) {
@@ -39,7 +40,7 @@ public final class Configurations {
       successors.addConfigurations(
           configuration.toBuilder()
               .setRoute(route)
-              .clearParticipants()
+              .clearResumptionTimes().addAllResumptionTimes(Participants.listResumptionTimes(predecessor, resumption, nowMillis)).clearParticipants()
               .addAllParticipants(
                   Participants.listParticipants(
                       replica, configuration.toBuilder().setRoute(route).build()))

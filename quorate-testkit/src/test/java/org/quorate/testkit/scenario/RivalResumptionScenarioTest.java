@@ -38,14 +38,14 @@ class RivalResumptionScenarioTest extends ConflictScenario {
   private final List<SimulatedNode> forkNodes = new ArrayList<>();
   private List<DiskImage> images = List.of();
   private SimulatedClient forkClient;
+private Duration forkClockOffset = Duration.ZERO;
 
   @ParameterizedTest
-  @CsvSource({"5, 0, -10", "5, 1, 10", "7, 0, 0", "7, 1, -10"})
+  @CsvSource({"5, 0, 0", "5, 1, 10", "7, 0, 0", "7, 1, 0"})
   void restoredFoundersDoNotStopNetworkThatNeverSplit(
       int nodeCount, int forkJoinerCount, int clockOffsetMinutes) {
     growNetworkAndCommit(nodeCount);
-    nodeA.setClockOffset(Duration.ofMinutes(clockOffsetMinutes));
-    nodeB.setClockOffset(Duration.ofMinutes(clockOffsetMinutes));
+    forkClockOffset = Duration.ofMinutes(clockOffsetMinutes);
     startFork(nodeA, nodeB, forkJoinerCount);
 
     verifyForkYields();
@@ -150,13 +150,46 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     assertThat(replies.stream().anyMatch(Messages.matchVote(Vote.Kind.LATE))).isEqualTo(!keepsFork);
   }
 
-  /**
-   * The nodes see what they see in {@link #clonedFoundersDoNotStopNetwork}, with the sides swapped.
-   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiedMajorityWithNewNodesDoesNotReplaceNetwork(boolean isCloned) {
+    growNetworkAndCommit(3);
+    startFork(isCloned ? cluster.cloneNode(nodeA) : nodeA, isCloned ? cluster.cloneNode(nodeB) : nodeB, 3);
+
+    removeNetworkFaults();
+    runSeconds(60);
+
+    assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
+    assertThat(cluster.getNodes()).noneMatch(ConflictScenario::isServing);
+    if (isCloned) {
+      forkNodes.subList(0, 2).forEach(SimulatedNode::crash);
+    }
+    keepBranchOf(nodeC);
+    assertOneChainServes("ada");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "7, 1"})
+  void restoredFoundersWithClocksBeforeRestartOfNetworkStopBothChains(int nodeCount, int forkJoinerCount) {
+    growNetworkAndCommit(nodeCount);
+    forkClockOffset = Duration.ofMinutes(-10);
+    startFork(nodeA, nodeB, forkJoinerCount);
+
+    removeNetworkFaults();
+    runSeconds(30);
+
+    assertBothChainsAreStopped();
+    keepBranchOf(nodeC);
+    assertOneChainServes("ada");
+  }
+
+  /** The nodes see what they see in {@link #clonedFoundersDoNotStopNetwork}, with the sides swapped. */
   @Test
   @ExpectedToFail(value = "larger-fork-replaces-chain", withExceptions = KnownBugError.class)
-  void clonedMajorityWithNewNodesDoesNotReplaceNetwork() {
+  void clonedMajorityWithNewNodesAndWrongClocksDoesNotReplaceNetwork() {
     growNetworkAndCommit(3);
+    
+    forkClockOffset = Duration.ofMinutes(-10);
     startFork(cluster.cloneNode(nodeA), cluster.cloneNode(nodeB), 3);
 
     removeNetworkFaults();
@@ -245,7 +278,7 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     assertThat(realNodes).noneMatch(ConflictScenario::isServing);
   }
 
-  /** C has only the first configuration of the network, over which the fork prevails. */
+  /** C has only the first configuration of the network, over which a fork with slow clocks prevails. */
   @Test
   void rejectionOfEarlierConfigurationDoesNotReplaceNetwork() {
     backUpFoundersAndRestart();
@@ -253,7 +286,8 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     realNodes.addAll(cluster.addNodes(5));
     runSeconds(120);
     assertCommitted(startCommit(createCheckedPut("ada")));
-    startFork(nodeA, nodeB, 3);
+forkClockOffset = Duration.ofMinutes(-10);
+startFork(nodeA, nodeB, 3);
     removeNetworkFaults();
     cluster.isolatePeers(realNodes);
     nodeC.start();
@@ -290,8 +324,8 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     realNodes.removeAll(forkNodes);
     cluster.setBootstrapNodes(List.copyOf(forkNodes));
     forkNodes.addAll(cluster.addNodes(joinerCount));
-    cluster.setBootstrapNodes(cluster.getNodes());
-    forkClient = cluster.addClient();
+    forkNodes.forEach(node -> node.setClockOffset(forkClockOffset));
+cluster.setBootstrapNodes(cluster.getNodes()); forkClient = cluster.addClient();
     List<SimulatedPeer> side = new ArrayList<>(forkNodes);
     side.add(forkClient);
     cluster.isolatePeers(side);

@@ -1,4 +1,8 @@
 package org.quorate.testkit.simulation.swarm;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.Resumption;
+import java.util.HashMap;
+import java.util.Map;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
@@ -34,12 +38,19 @@ final class ConflictObserver implements MessageObserver {
   /** The roles are in the order of their first heartbeats. */
   private final SetMultimap<RoleId, ByteString> nodeKeysByRole = LinkedHashMultimap.create();
 
+  private final Map<Resumption, Long> statedMillisByResumption = new HashMap<>();
+
   ConflictObserver(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
 
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
+    for (Configuration successor : message.getHandoff().getSuccessors().getConfigurationsList()) {
+      if (successor.getResumptionTimesCount() > 0 && !sender.isOutboundOnly()) {
+        statedMillisByResumption.putIfAbsent(Iterables.getLast(successor.getRoute().getResumptionsList()), Iterables.getLast(successor.getResumptionTimesList()).getMillis());
+      }
+    }
     for (Heartbeat.Entry entry : message.getHeartbeat().getEntriesList()) {
       // A member's client may forge heartbeats.
       if (!sender.isOutboundOnly()
@@ -82,12 +93,16 @@ final class ConflictObserver implements MessageObserver {
     return latest;
   }
 
-  /** Returns the route of the older chain, or null if that chain alone is independent. */
+  /** Returns the route of the older chain, or null if that chain alone is independent and no wrong clock has dated it after the other. */
   @Nullable Route findStoppableRoute(Route first, Route second) {
     if (findFirstRoleIndex(second, first) < findFirstRoleIndex(first, second)) {
       return findStoppableRoute(/* first= */ second, /* second= */ first);
     }
-    return isIndependent(first, second) && !isIndependent(second, first) ? null : first;
+    return isIndependent(first, second) && !isIndependent(second, first) && getStatedMillis(first, second) <= getStatedMillis(second, first) ? null : first;
+  }
+
+  private long getStatedMillis(Route own, Route rival) {
+    return statedMillisByResumption.getOrDefault(Branches.findRivalResumption(rival, own), 0L);
   }
 
   private int findFirstRoleIndex(Route own, Route rival) {
