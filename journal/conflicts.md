@@ -42,6 +42,6 @@ directly seen revivals are listed. A revival of an earlier release keeps its epo
 ## What is left
 
 - A fork that has gained a majority of new nodes is independent too, and stops a healthy shard until an operator keeps one.
-- [Two kinds of fork still win](bugs/larger-fork-replaces-chain.md).
+- Prefixes [no longer count](prefix-chooses-no-chain.md). [One kind of fork still wins](bugs/larger-fork-replaces-chain.md).
 - A configuration of an earlier release lists no participants, so it prevails over nothing before its next handoff.
 - Not modelled: the split delay, reports of later epochs, full lists, three chains, and `--keep`.

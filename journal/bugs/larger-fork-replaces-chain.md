@@ -13,8 +13,14 @@ the shorter prefix, then the one with fewer owners, and then the later one. A fo
 **Fix.** Neither counts, clocks nor [prefixes](../prefix-chooses-no-chain.md) decide. The chains [conflict](../conflicts.md), and both stop unless exactly one is independent.
 An earlier version of this file called the case of a fork that has split impossible. Its mirror run was not a restored minority, but a fork with a majority of new nodes, which may stop.
 
-**What is left.** The network has grown from three to five nodes, and a copy of its founders starts. Or it has kept its three nodes, and new nodes join copies of them.
-Both runs give all nodes the same stores and messages, with the sides swapped. The first keeps serving, so the fork wins the second.
-A majority of the network is then cloned or restored, which is outside the fault model.
+**Third fix.** A restored or cloned majority with new nodes was the only independent chain, and won. A configuration now lists the times of its last 16 resumptions,
+and the chain that resumed later never prevails. The order only withholds a decision, so it stops both chains and lets no further fork win.
+The cost: a restored minority stops the shard if it resumed before the network did, or if its clocks show a time before that.
 
-**Tests.** `RivalResumptionScenarioTest`. `clonedMajorityWithNewNodesDoesNotReplaceNetwork` is the second run, and is expected to fail.
+Comparing addresses was rejected on paper: it tells a clone from a rollback, but not a restored majority from a restored minority.
+
+**What is left.** A fork wins if it has a majority of new machines, a majority of the network's owners is restored, cloned or silent, and the fork seems older:
+it resumed first, its clocks show an earlier time, or its time was dropped from the list or never stored. Its nodes then have the stores and messages of a network that has grown,
+and whose founders were copied later. That network must keep serving. The only fix left is to stop both chains after every such restore of a minority.
+
+**Tests.** `RivalResumptionScenarioTest`. `clonedMajorityWithNewNodesAndWrongClocksDoesNotReplaceNetwork` is expected to fail.

@@ -11,7 +11,8 @@ stayed unreadable.
 counts until the first answer from another machine.
 
 **Second fix.** Another independent test started the founder with its siblings before the other machines. Its shard moved to a sibling, which stayed an owner for 40 to 75 s
-after the growth. A shard that awaits its first three owners now stays with the founder. In a `--single-node` network, a node that only siblings have reached drains after 8 s of failed probes.
+after the growth. A shard that awaits its first three owners now stays with the founder, and a node tells its siblings of the first other machine.
+In a `--single-node` network, a node that only siblings have reached drains after 8 s of failed probes.
 With an eligibility delay below that, it can still be one of three owners for some seconds.
 
 **Cost.** At that first answer, the node is ineligible until the next probe arrives.

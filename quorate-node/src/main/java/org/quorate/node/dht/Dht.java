@@ -455,6 +455,13 @@ public final class Dht implements PeerDirectory {
     RouteService.checkPosition(position);
     RouteService.checkPosition(request.getRouteTarget().getPosition());
     Contact requester = recordSender(sender, request.getSender());
+    if (!request.getIntroducedPeer().isEmpty() && !reachability.hasOtherMachineAnswered()) {
+      queries.sendPing(Peer.decode(request.getIntroducedPeer()));
+    } else if (reachability.isReachedProvisionally()
+        && Machines.getMachineId(request.getSender().getInfo(), requester.position())
+            != table.getOwnMachineId()) {
+      queries.sendPing(sender);
+    }
     FindPeersReply.Builder reply =
         FindPeersReply.newBuilder()
             .setSender(getState())
@@ -533,10 +540,25 @@ public final class Dht implements PeerDirectory {
     if (reply.getSubtreeNodeCount() > 0 && reply.getSender().getInfo().getEligible()) {
       sizeEstimator.recordReport(response.contact(), reply.getSubtreeNodeCount());
     }
+    if (peerMachineId != table.getOwnMachineId() && !reachability.hasOtherMachineAnswered()) {
+      introduceToSiblings(peer);
+    }
     reachability.recordResponder(peerMachineId, peer, reply.getObservedPeer());
     if (request.getSender().getVersion() != eligibility.getState().getVersion()) {
       // The state changed while the request was in flight, so the announcement may have missed it.
       queries.sendPing(peer);
+    }
+  }
+
+  /** Behind a firewall, they would trust each other's probes until an exchange names the peer. */
+  private void introduceToSiblings(Peer peer) {
+    for (Entry entry : table.getEntries()) {
+      if (entry.getMachineId() == table.getOwnMachineId()) {
+        queries.sendQuery(
+            entry.contact().peer(),
+            FindPeersRequest.newBuilder().setIntroducedPeer(peer.encode()),
+            response -> {});
+      }
     }
   }
 

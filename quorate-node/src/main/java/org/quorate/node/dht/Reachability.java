@@ -62,7 +62,7 @@ final class Reachability {
   private @Nullable Peer latestResponder;
   private boolean hasOtherMachineAnswered;
   private boolean wasReached;
-private boolean wasReachedOnlyBySibling;
+  private boolean wasReachedOnlyBySibling;
   private long token;
 
   /** Stops the running check, or the wait for the next one. */
@@ -93,6 +93,15 @@ private boolean wasReachedOnlyBySibling;
     return self;
   }
 
+  boolean hasOtherMachineAnswered() {
+    return hasOtherMachineAnswered;
+  }
+
+  /** Returns whether this node counts as reached only because no other machine has answered it. */
+  boolean isReachedProvisionally() {
+    return wasReached && !hasOtherMachineAnswered;
+  }
+
   boolean isReached() {
     return wasReached && !hasLapsed();
   }
@@ -104,7 +113,8 @@ private boolean wasReachedOnlyBySibling;
 
   /** Returns whether peers that answer this node have repeatedly failed to reach it. */
   boolean hasLapsed() {
-    return answeredRoundCount >= (wasReachedOnlyBySibling ? UNCONFIRMED_LAPSE_ROUND_COUNT : LAPSE_ROUND_COUNT);
+    return answeredRoundCount
+        >= (wasReachedOnlyBySibling ? UNCONFIRMED_LAPSE_ROUND_COUNT : LAPSE_ROUND_COUNT);
   }
 
   void setPolicy(AddressPolicy next) {
@@ -127,7 +137,8 @@ private boolean wasReachedOnlyBySibling;
   void recordResponder(long machineId, Peer responder, ByteString observedPeer) {
     boolean isOtherMachine = machineId != table.getOwnMachineId();
     // The only other machine may have stopped before its first probe.
-    boolean isAloneAgain = !wasReached && isUnreachable() && answeredRoundCount == 0 && !table.hasOtherMachine();
+    boolean isAloneAgain =
+        !wasReached && isUnreachable() && answeredRoundCount == 0 && !table.hasOtherMachine();
     if (hasOtherMachineAnswered && !isOtherMachine && !isAloneAgain) {
       return;
     }
@@ -171,7 +182,7 @@ private boolean wasReachedOnlyBySibling;
     }
     self = reached;
     wasReached = true;
-wasReachedOnlyBySibling = !hasOtherMachineAnswered;
+    wasReachedOnlyBySibling = !hasOtherMachineAnswered;
     failedRoundCount = 0;
     answeredRoundCount = 0;
     token++;

@@ -40,7 +40,10 @@ public final class Configurations {
       successors.addConfigurations(
           configuration.toBuilder()
               .setRoute(route)
-              .clearResumptionTimes().addAllResumptionTimes(Participants.listResumptionTimes(predecessor, resumption, nowMillis)).clearParticipants()
+              .clearResumptionTimes()
+              .addAllResumptionTimes(
+                  Participants.listResumptionTimes(predecessor, resumption, nowMillis))
+              .clearParticipants()
               .addAllParticipants(
                   Participants.listParticipants(
                       replica, configuration.toBuilder().setRoute(route).build()))

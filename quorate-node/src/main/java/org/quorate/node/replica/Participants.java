@@ -1,6 +1,4 @@
 package org.quorate.node.replica;
-import org.quorate.protocol.wire.ResumptionTime;
-import org.jspecify.annotations.Nullable;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -10,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -17,6 +16,7 @@ import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Participant;
 import org.quorate.protocol.wire.Resumption;
+import org.quorate.protocol.wire.ResumptionTime;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 
@@ -28,8 +28,9 @@ import org.quorate.protocol.wire.Route;
  * configuration is <i>independent</i> if a majority of its owners has run only in its own chain.
  * While restored and silent owners are a minority of the real chain, that chain is independent.
  *
- * <p>A fork of a restored or cloned majority can be the only independent chain. It has resumed later than the network, so the later chain never prevails.
- * Clocks only withhold a decision: with a wrong one, both chains may stop.
+ * <p>A fork of a restored or cloned majority can be the only independent chain. It has resumed
+ * later than the network, so the later chain never prevails. Clocks only withhold a decision: with
+ * a wrong one, both chains may stop.
  */
 public final class Participants {
   /** A list of this length takes 500 bytes. */
@@ -39,27 +40,39 @@ public final class Participants {
 
   private Participants() {}
 
-  /** Returns whether {@code own} is independent of the conflicting {@code rival}, which is not, and has not resumed after it. */
+  /**
+   * Returns whether {@code own} is independent of the conflicting {@code rival}, which is not, and
+   * has not resumed after it.
+   */
   public static boolean prevailsOver(Configuration own, Configuration rival) {
     Resumption resumption = Branches.findRivalResumption(own.getRoute(), rival.getRoute());
     return resumption != null
         && isIndependent(own, rival, resumption.getEpoch())
         && !isIndependent(rival, own, resumption.getEpoch())
-        && findResumptionMillis(own, resumption.getEpoch()) <= findResumptionMillis(rival, resumption.getEpoch());
+        && findResumptionMillis(own, resumption.getEpoch())
+            <= findResumptionMillis(rival, resumption.getEpoch());
   }
 
-  /** Returns the times of {@code predecessor}, and {@code nowMillis} if it has a {@code resumption}. */
-  static List<ResumptionTime> listResumptionTimes(Configuration predecessor, @Nullable Resumption resumption, long nowMillis) {
+  /**
+   * Returns the times of {@code predecessor}, and {@code nowMillis} if it has a {@code resumption}.
+   */
+  static List<ResumptionTime> listResumptionTimes(
+      Configuration predecessor, @Nullable Resumption resumption, long nowMillis) {
     List<ResumptionTime> times = new ArrayList<>(predecessor.getResumptionTimesList());
     if (resumption != null) {
-      times.add(ResumptionTime.newBuilder().setEpoch(resumption.getEpoch()).setMillis(nowMillis).build());
+      times.add(
+          ResumptionTime.newBuilder().setEpoch(resumption.getEpoch()).setMillis(nowMillis).build());
     }
     return times.subList(Math.max(0, times.size() - MAX_RESUMPTION_TIME_COUNT), times.size());
   }
 
   /** Returns 0 for a resumption that is older than the list, or than this release. */
   private static long findResumptionMillis(Configuration configuration, long epoch) {
-    return Iterables.find(configuration.getResumptionTimesList(), time -> time.getEpoch() == epoch, ResumptionTime.getDefaultInstance()).getMillis();
+    return Iterables.find(
+            configuration.getResumptionTimesList(),
+            time -> time.getEpoch() == epoch,
+            ResumptionTime.getDefaultInstance())
+        .getMillis();
   }
 
   /** Returns the participants of {@code successor}, which the owner of {@code replica} proposes. */

@@ -38,7 +38,7 @@ class RivalResumptionScenarioTest extends ConflictScenario {
   private final List<SimulatedNode> forkNodes = new ArrayList<>();
   private List<DiskImage> images = List.of();
   private SimulatedClient forkClient;
-private Duration forkClockOffset = Duration.ZERO;
+  private Duration forkClockOffset = Duration.ZERO;
 
   @ParameterizedTest
   @CsvSource({"5, 0, 0", "5, 1, 10", "7, 0, 0", "7, 1, 0"})
@@ -154,7 +154,10 @@ private Duration forkClockOffset = Duration.ZERO;
   @ValueSource(booleans = {false, true})
   void copiedMajorityWithNewNodesDoesNotReplaceNetwork(boolean isCloned) {
     growNetworkAndCommit(3);
-    startFork(isCloned ? cluster.cloneNode(nodeA) : nodeA, isCloned ? cluster.cloneNode(nodeB) : nodeB, 3);
+    startFork(
+        isCloned ? cluster.cloneNode(nodeA) : nodeA,
+        isCloned ? cluster.cloneNode(nodeB) : nodeB,
+        3);
 
     removeNetworkFaults();
     runSeconds(60);
@@ -170,7 +173,8 @@ private Duration forkClockOffset = Duration.ZERO;
 
   @ParameterizedTest
   @CsvSource({"5, 0", "7, 1"})
-  void restoredFoundersWithClocksBeforeRestartOfNetworkStopBothChains(int nodeCount, int forkJoinerCount) {
+  void restoredFoundersWithClocksBeforeRestartOfNetworkStopBothChains(
+      int nodeCount, int forkJoinerCount) {
     growNetworkAndCommit(nodeCount);
     forkClockOffset = Duration.ofMinutes(-10);
     startFork(nodeA, nodeB, forkJoinerCount);
@@ -183,12 +187,14 @@ private Duration forkClockOffset = Duration.ZERO;
     assertOneChainServes("ada");
   }
 
-  /** The nodes see what they see in {@link #clonedFoundersDoNotStopNetwork}, with the sides swapped. */
+  /**
+   * The nodes see what they see in {@link #clonedFoundersDoNotStopNetwork}, with the sides swapped.
+   */
   @Test
   @ExpectedToFail(value = "larger-fork-replaces-chain", withExceptions = KnownBugError.class)
   void clonedMajorityWithNewNodesAndWrongClocksDoesNotReplaceNetwork() {
     growNetworkAndCommit(3);
-    
+
     forkClockOffset = Duration.ofMinutes(-10);
     startFork(cluster.cloneNode(nodeA), cluster.cloneNode(nodeB), 3);
 
@@ -278,7 +284,9 @@ private Duration forkClockOffset = Duration.ZERO;
     assertThat(realNodes).noneMatch(ConflictScenario::isServing);
   }
 
-  /** C has only the first configuration of the network, over which a fork with slow clocks prevails. */
+  /**
+   * C has only the first configuration of the network, over which a fork with slow clocks prevails.
+   */
   @Test
   void rejectionOfEarlierConfigurationDoesNotReplaceNetwork() {
     backUpFoundersAndRestart();
@@ -286,8 +294,8 @@ private Duration forkClockOffset = Duration.ZERO;
     realNodes.addAll(cluster.addNodes(5));
     runSeconds(120);
     assertCommitted(startCommit(createCheckedPut("ada")));
-forkClockOffset = Duration.ofMinutes(-10);
-startFork(nodeA, nodeB, 3);
+    forkClockOffset = Duration.ofMinutes(-10);
+    startFork(nodeA, nodeB, 3);
     removeNetworkFaults();
     cluster.isolatePeers(realNodes);
     nodeC.start();
@@ -325,7 +333,8 @@ startFork(nodeA, nodeB, 3);
     cluster.setBootstrapNodes(List.copyOf(forkNodes));
     forkNodes.addAll(cluster.addNodes(joinerCount));
     forkNodes.forEach(node -> node.setClockOffset(forkClockOffset));
-cluster.setBootstrapNodes(cluster.getNodes()); forkClient = cluster.addClient();
+    cluster.setBootstrapNodes(cluster.getNodes());
+    forkClient = cluster.addClient();
     List<SimulatedPeer> side = new ArrayList<>(forkNodes);
     side.add(forkClient);
     cluster.isolatePeers(side);

@@ -1,10 +1,10 @@
 package org.quorate.testkit.scenario;
-import java.util.Collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,20 +97,37 @@ class SiblingScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void unreachableSiblingsOfFounderGiveUpTheirShardsBeforeGrowth(boolean isSingleNode) {
-    cluster = new SimulatedCluster(ClusterSettings.createDefault(/* seed= */ 8).withGenesis(genesis -> genesis.setSingleNode(isSingleNode).setEligibilityMillis(isSingleNode ? 30_000 : 1_000)));
+    cluster =
+        new SimulatedCluster(
+            ClusterSettings.createDefault(/* seed= */ 8)
+                .withGenesis(
+                    genesis ->
+                        genesis
+                            .setSingleNode(isSingleNode)
+                            .setEligibilityMillis(isSingleNode ? 30_000 : 1_000)));
     List<SimulatedNode> founder = cluster.addMachine(8);
     List<SimulatedNode> siblings = founder.subList(1, 8);
     cluster.dropMessages(
-        envelope -> envelope.message().hasReachabilityProbe()
-            && Messages.containsHost(siblings, envelope.recipient())
-            && !Messages.containsHost(founder, envelope.sender()));
+        envelope ->
+            (envelope.message().hasReachabilityProbe() || envelope.message().hasFindPeersRequest())
+                && Messages.containsHost(siblings, envelope.recipient())
+                && !Messages.containsHost(founder, envelope.sender()));
     runSeconds(90);
 
     cluster.addNodes(2);
 
-    assertThat(cluster.pollUntil(
-        () -> cluster.getShardMap().getEntries().stream().anyMatch(entry -> entry.getRoute().getOwnersCount() == 3 && !Collections.disjoint(entry.activeOwners(), siblings)),
-        POLL_INTERVAL, Duration.ofSeconds(90))).as("an unreachable sibling is one of three owners").isFalse();
+    assertThat(
+            cluster.pollUntil(
+                () ->
+                    cluster.getShardMap().getEntries().stream()
+                        .anyMatch(
+                            entry ->
+                                entry.getRoute().getOwnersCount() == 3
+                                    && !Collections.disjoint(entry.activeOwners(), siblings)),
+                POLL_INTERVAL,
+                Duration.ofSeconds(90)))
+        .as("an unreachable sibling is one of three owners")
+        .isFalse();
     waitUntilSettled();
   }
 
@@ -119,7 +136,8 @@ class SiblingScenarioTest {
     startMachines(/* machineCount= */ 1, /* nodeCount= */ 2, /* seed= */ 7);
     SimulatedNode sibling = machines.get(0).get(1);
     SimulatedNode other = cluster.addNode();
-    cluster.dropMessages(Messages.matchSenders(other).and(envelope -> envelope.message().hasReachabilityProbe()));
+    cluster.dropMessages(
+        Messages.matchSenders(other).and(envelope -> envelope.message().hasReachabilityProbe()));
     cluster.waitUntil(() -> !sibling.getStatus().getNode().getEligible(), Duration.ofMinutes(1));
 
     other.crash();

@@ -144,7 +144,10 @@ final class SuccessorElection {
     Successors planned =
         proposal.apply(
             ClockHistory.intersectIntervals(Lists.transform(grants, SuccessorReply::getElapsed)));
-    return planned == null ? null : Configurations.completeSuccessors(replica, planned, resumption, context.peer().clock().getMillis());
+    return planned == null
+        ? null
+        : Configurations.completeSuccessors(
+            replica, planned, resumption, context.peer().clock().getMillis());
   }
 
   private void announceHandoff(Successors successors) {

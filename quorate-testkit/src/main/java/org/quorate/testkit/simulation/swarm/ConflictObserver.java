@@ -1,8 +1,4 @@
 package org.quorate.testkit.simulation.swarm;
-import org.quorate.protocol.wire.Configuration;
-import org.quorate.protocol.wire.Resumption;
-import java.util.HashMap;
-import java.util.Map;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
@@ -11,15 +7,19 @@ import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Heartbeat;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
@@ -48,7 +48,9 @@ final class ConflictObserver implements MessageObserver {
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
     for (Configuration successor : message.getHandoff().getSuccessors().getConfigurationsList()) {
       if (successor.getResumptionTimesCount() > 0 && !sender.isOutboundOnly()) {
-        statedMillisByResumption.putIfAbsent(Iterables.getLast(successor.getRoute().getResumptionsList()), Iterables.getLast(successor.getResumptionTimesList()).getMillis());
+        statedMillisByResumption.putIfAbsent(
+            Iterables.getLast(successor.getRoute().getResumptionsList()),
+            Iterables.getLast(successor.getResumptionTimesList()).getMillis());
       }
     }
     for (Heartbeat.Entry entry : message.getHeartbeat().getEntriesList()) {
@@ -93,12 +95,19 @@ final class ConflictObserver implements MessageObserver {
     return latest;
   }
 
-  /** Returns the route of the older chain, or null if that chain alone is independent and no wrong clock has dated it after the other. */
+  /**
+   * Returns the route of the older chain, or null if that chain alone is independent and no wrong
+   * clock has dated it after the other.
+   */
   @Nullable Route findStoppableRoute(Route first, Route second) {
     if (findFirstRoleIndex(second, first) < findFirstRoleIndex(first, second)) {
       return findStoppableRoute(/* first= */ second, /* second= */ first);
     }
-    return isIndependent(first, second) && !isIndependent(second, first) && getStatedMillis(first, second) <= getStatedMillis(second, first) ? null : first;
+    return isIndependent(first, second)
+            && !isIndependent(second, first)
+            && getStatedMillis(first, second) <= getStatedMillis(second, first)
+        ? null
+        : first;
   }
 
   private long getStatedMillis(Route own, Route rival) {
