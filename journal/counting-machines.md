@@ -21,7 +21,13 @@
 | Quorums, failures, resumptions and the loss check of a revival | Unchanged: they count one configuration's owners, which are on distinct machines |
 | The size of the network, splits and a node's share | Unchanged: they divide load among cores |
 
+## Checks
+
+`RandomMachineScenarioTest` gives 3 or 4 machines up to 8 nodes each. It crashes, cuts off and restores one machine at a time, gives it a wrong clock,
+retires a sibling or adds one behind a firewall. Seeds 1 to 45 pass. Its client writes between the faults and during some, never concurrently.
+
 ## What is left
 
+- `simulate` and `fault-test` still start no siblings.
 - A planner sees its 16 to 48 closest nodes. Among machines of 16 nodes it can miss a machine of one.
 - `leave` on the last machine of a network retires its siblings before it refuses the first node. No shard is lost.

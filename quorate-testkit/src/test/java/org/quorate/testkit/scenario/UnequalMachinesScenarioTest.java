@@ -65,8 +65,16 @@ class UnequalMachinesScenarioTest extends Scenario {
     Partition partition = cluster.isolatePeers(largeMachine);
     cluster.setBootstrapNodes(List.of(largeMachine.get(0), smallMachines.get(0)));
     largeMachine.forEach(SimulatedNode::restart);
-    runSeconds(5);
+    runSeconds(40);
+    assertThat(largeMachine).allMatch(node -> node.getStatus().getNode().getEligible());
+
     partition.heal();
+    awaitMessage(
+        Messages.matchMessage(Message::hasFindPeersReply)
+            .and(Messages.matchSenders(smallMachines.get(0)))
+            .and(Messages.matchRecipients(largeMachine)));
+    runSeconds(2);
+    assertThat(largeMachine).noneMatch(node -> node.getStatus().getNode().getEligible());
     runSeconds(25);
 
     for (SimulatedNode node : largeMachine) {
