@@ -24,7 +24,8 @@
 ## Checks
 
 `RandomMachineScenarioTest` gives 3 or 4 machines up to 8 nodes each. It crashes, cuts off and restores one machine at a time, gives it a wrong clock,
-retires a sibling or adds one behind a firewall. Seeds 1 to 45 pass. Its client writes between the faults and during some, never concurrently.
+retires a sibling or adds one behind a firewall. Seeds 1 to 45 pass, and the 24 seeds of CI fail without the fix of the clocks,
+the leave, the probes, the prefixes or the participants. Its client writes between the faults and during some, never concurrently.
 
 ## What is left
 

@@ -68,11 +68,11 @@ public final class Participants {
 
   /** Returns 0 for a resumption that is older than the list, or than this release. */
   private static long findResumptionMillis(Configuration configuration, long epoch) {
-    return Iterables.find(
-            configuration.getResumptionTimesList(),
-            time -> time.getEpoch() == epoch,
-            ResumptionTime.getDefaultInstance())
-        .getMillis();
+    return configuration.getResumptionTimesList().stream()
+        .filter(time -> time.getEpoch() == epoch)
+        .mapToLong(ResumptionTime::getMillis)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Returns the participants of {@code successor}, which the owner of {@code replica} proposes. */
