@@ -50,7 +50,7 @@ final class ConflictObserver implements MessageObserver {
       if (successor.getResumptionTimesCount() > 0 && !sender.isOutboundOnly()) {
         statedMillisByResumption.putIfAbsent(
             Iterables.getLast(successor.getRoute().getResumptionsList()),
-            Iterables.getLast(successor.getResumptionTimesList()).getMillis());
+            successor.getResumptionTimes(successor.getResumptionTimesCount() - 1).getMillis());
       }
     }
     for (Heartbeat.Entry entry : message.getHeartbeat().getEntriesList()) {
