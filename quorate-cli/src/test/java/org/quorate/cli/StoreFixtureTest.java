@@ -188,6 +188,8 @@ class StoreFixtureTest {
     assumeTrue(hasMembers(), "the fixture has members");
     try (QuorateClient member = QuorateClient.connect(readAdoptedInvite("member.invite"));
         QuorateClient revoked = QuorateClient.connect(readAdoptedInvite("revoked.invite"))) {
+      // An adoption expires the IDs that members create before the shard has resumed.
+      assertThat(member.getRecord("filler")).isEqualTo(EXPECTED_RECORDS.get("filler"));
       assertThat(member.runTransaction(transaction -> transaction.put("filler", "2")))
           .isInstanceOf(TransactionResult.Committed.class);
       assertThatThrownBy(() -> revoked.getRecord("filler"))
