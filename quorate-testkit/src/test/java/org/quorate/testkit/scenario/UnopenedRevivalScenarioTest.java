@@ -199,6 +199,8 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
       @CartesianTest.Values(ints = {3, 5}) int nodeCount, @CartesianTest.Enum Step step) {
     commitInLostEpoch(nodeCount, Fault.CRASH, step);
     lostOwners.forEach(SimulatedNode::crash);
+    // The client's announcement, which is still in flight, would tell the survivors of the commit.
+    dropMessages(Messages.ANNOUNCEMENT.and(Messages.FROM_NODE.negate()));
     endFault(Fault.CRASH, survivors);
 
     lostOwners.forEach(owner -> endFault(Fault.CRASH, List.of(owner)));
