@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
@@ -41,6 +42,7 @@ import org.quorate.gateway.json.RecordLineReader;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.TransactionIdTag;
+import org.quorate.testing.KnownBugError;
 
 /** The commands against embedded nodes on loopback. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -219,6 +221,33 @@ class ImportExportTest {
     assertThat(increment.exitCode()).isEqualTo(ExitCodes.USAGE);
     assertThat(increment.errors()).contains("release before 0.3.0", "make a full export");
     assertThat(runCommand("import", invite, base.toString()).exitCode()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "prefix-increment-drops-deletion-version",
+      withExceptions = KnownBugError.class)
+  void repeatedIncrementOfPrefixKeepsLaterCommit() throws IOException {
+    String source = startNetwork();
+    String target = startNetwork();
+    String full = directory.resolve("full.jsonl").toString();
+    String changes = directory.resolve("changes.jsonl").toString();
+    List<CommandResult> results =
+        List.of(
+            runCommand("put", source, "email/ada", "old"),
+            runCommand("export", source, "--prefix=email/", full),
+            runCommand("put", source, "email/eve", "old"),
+            runCommand("delete", source, "email/eve"),
+            runCommand("export", source, "--since", full, changes),
+            runCommand("import", target, full),
+            runCommand("import", target, "--overwrite-older", changes),
+            runCommand("put", target, "email/eve", "later"),
+            runCommand("import", target, "--overwrite-older", changes));
+
+    assertThat(results).allMatch(result -> result.exitCode() == ExitCodes.SUCCESS);
+    String record = runCommand("get", target, "email/eve").output();
+    KnownBugError.throwIf(record.contains("(absent)"));
+    assertThat(record).isEqualToNormalizingWhitespace("email/eve 3 later");
   }
 
   @Test
