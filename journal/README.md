@@ -107,6 +107,7 @@ Each file records one design decision: the problem, every option with its number
 - [Prior art](prior-art.md)
 - [Promises](promises.md)
 - [A quick edit loop](quick-build.md)
+- [Second readings of changed tests](second-readings.md)
 - [The simulator](simulator.md)
 - [Unconfirmed leads](unconfirmed-leads.md)
 - [The random seeds of 0.3.0](random-seeds.md)

@@ -12,4 +12,7 @@ Found by reading; [orphan tombstones](orphan-tombstones.md) listed it as a limit
 
 **Left.** A read still shows a key as never written if only its orphan exists. The hash does not reveal the key's position, so only a second read of every absent key with `/~/` could find it.
 
+If 0.3.0 was interrupted between the two transactions, one import with both the record and its later deletion skips the deletion, and names the key. It selects only the last line, so nothing retires the orphan.
+A Java import of 0.3.0 applied both. Importing the two lines separately works. No fix was tried; `PartitionUpgradeTest#singleImportDeletesRecordAfterInterruption` is expected to fail.
+
 **Tests.** `OrphanTombstoneExportTest#noSnapshotHasImportedRecordBesideItsOrphan` and `importReplacesOrphansOfFullBatches`. `readShowsVersionOfImportedDeletion` is expected to fail.

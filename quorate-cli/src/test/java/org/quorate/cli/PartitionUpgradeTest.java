@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.Invite;
 import org.quorate.api.Permission;
@@ -43,6 +45,7 @@ import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.Generations;
 import org.quorate.protocol.KeyLayout;
+import org.quorate.testing.KnownBugError;
 
 /** A store and a chain of exports of commit a37714e0, whose keys contain {@code /~/}. */
 @Tag("slow")
@@ -187,8 +190,35 @@ class PartitionUpgradeTest {
 
   @Test
   void repeatedImportRetiresOrphanAfterInterruption() throws IOException {
-    createNetwork("--single-node");
     String key = "item/~/early";
+
+    for (Map.Entry<String, VersionedValue> record : interruptImport(key)) {
+      client.importRecords(
+          List.of(record).iterator(), ImportMode.OVERWRITE_OLDER, counts -> {}, skippedKey -> {});
+    }
+
+    assertThat(client.getRecord(key)).isEqualTo(createRecord(4, null));
+  }
+
+  /** Only the deletion is selected, and the sum of the record and its orphan has version 5. */
+  @Test
+  @ExpectedToFail(value = "orphan-tombstone-import-race", withExceptions = KnownBugError.class)
+  void singleImportDeletesRecordAfterInterruption() throws IOException {
+    String key = "item/~/early";
+    List<Map.Entry<String, VersionedValue>> records = interruptImport(key);
+    List<String> skippedKeys = new ArrayList<>();
+
+    client.importRecords(
+        records.iterator(), ImportMode.OVERWRITE_OLDER, counts -> {}, skippedKeys::add);
+
+    VersionedValue record = client.getRecord(key);
+    KnownBugError.throwIf(record.equals(createRecord(3, "3")) && skippedKeys.equals(List.of(key)));
+    assertThat(record).isEqualTo(createRecord(4, null));
+  }
+
+  /** Writes {@code key} beside its orphan, and returns that record and its later deletion. */
+  private List<Map.Entry<String, VersionedValue>> interruptImport(String key) throws IOException {
+    createNetwork("--single-node");
     importExports(CHAIN);
     // Release 0.3.0 wrote the record and retired its orphan in two transactions.
     TransactionRequest write =
@@ -197,16 +227,9 @@ class PartitionUpgradeTest {
             .write(key, new Write.Put("3".getBytes(UTF_8), 3))
             .build();
     assertThat(client.commit(client.createTransactionId(), write).isCommitted()).isTrue();
-
-    for (Map.Entry<String, VersionedValue> record :
-        List.of(
-            Map.entry(key, createRecord(3, "3")),
-            Map.entry(HashedKeys.hashKey(key), createRecord(4, null)))) {
-      client.importRecords(
-          List.of(record).iterator(), ImportMode.OVERWRITE_OLDER, counts -> {}, skippedKey -> {});
-    }
-
-    assertThat(client.getRecord(key)).isEqualTo(createRecord(4, null));
+    return List.of(
+        Map.entry(key, createRecord(3, "3")),
+        Map.entry(HashedKeys.hashKey(key), createRecord(4, null)));
   }
 
   @Test

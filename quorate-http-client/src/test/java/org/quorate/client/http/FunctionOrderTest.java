@@ -2,27 +2,38 @@ package org.quorate.client.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.quorate.api.Invite;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionResult;
+import org.quorate.client.ClientInstrumentation;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.RecordClient;
 import org.quorate.client.RemoteFunctions;
 import org.quorate.client.Transaction;
+import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.StatusReply;
+import org.quorate.transport.EventLoop;
+import org.quorate.transport.UdpEndpoint;
 
 /** Only an execution whose reads agree with real time decides what a function's call returns. */
 class FunctionOrderTest extends NetworkTest {
@@ -35,6 +46,27 @@ class FunctionOrderTest extends NetworkTest {
     ERROR,
     GUARD,
     GUARD_IN_READ
+  }
+
+  /** Reads the counters of the client that it has connected. */
+  private static final class CounterReader extends ClientInstrumentation {
+    private Supplier<Map<String, Long>> countsSupplier = Map::of;
+
+    QuorateClient connectObservedClient(Invite invite, ClientOptions options) throws IOException {
+      return connectClient(invite, options);
+    }
+
+    @Override
+    protected Network wrapEndpoint(UdpEndpoint endpoint, EventLoop loop, Counters counters) {
+      countsSupplier = () -> loop.submit(counters::getCounts).join();
+      return endpoint;
+    }
+
+    Multiset<String> readCounts() {
+      Multiset<String> counts = HashMultiset.create();
+      countsSupplier.get().forEach((name, count) -> counts.add(name, Math.toIntExact(count)));
+      return counts;
+    }
   }
 
   private CountDownLatch firstRead = new CountDownLatch(1);
@@ -146,18 +178,32 @@ class FunctionOrderTest extends NetworkTest {
   @EnumSource(names = {"DECLINE", "EXCEPTION"})
   void withholdsEndingWhoseReadsCannotBeValidated(Ending ending) throws IOException {
     putBothValues("0");
+    CounterReader counters = new CounterReader();
     RecordClient client =
         network.addResource(
-            QuorateClient.connect(
+            counters.connectObservedClient(
                 network.invite, ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(4))));
 
     // Right after the puts, or on a stalled machine, the read has a validation of its own.
     assertThat(
-            Stream.generate(() -> runCutOffFunction(client, ending))
+            Stream.generate(() -> runCheckedFunction(client, counters, ending))
                 .limit(10)
                 .dropWhile(RefusalReason.DECLINED::equals)
                 .findFirst())
         .hasValue(RefusalReason.UNAVAILABLE);
+  }
+
+  /** Asserts that a reported ending rests on a validation, a second attempt or a snapshot. */
+  private RefusalReason runCheckedFunction(
+      RecordClient client, CounterReader counters, Ending ending) {
+    Multiset<String> earlierCounts = counters.readCounts();
+    RefusalReason reason = runCutOffFunction(client, ending);
+    Multiset<String> events = Multisets.difference(counters.readCounts(), earlierCounts);
+
+    if (reason == RefusalReason.DECLINED && events.count("attempts") <= 1) {
+      assertThat(events.elementSet()).containsAnyOf("function_validations_passed", "read_rounds");
+    }
+    return reason;
   }
 
   /** Returns the reason of the refusal, or DECLINED for the function's exception. */

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +76,31 @@ class GatewayFaultTest extends NetworkTest {
             .commitAsync(network.operator.createPortableTransactionId(), APPEND);
 
     assertThat(firstQuery.get()).contains("deadline_ms=90000000");
+  }
+
+  @Test
+  void deadlineFollowsClockInErrorResponse() throws Exception {
+    List<String> queries = new CopyOnWriteArrayList<>();
+    URI gateway =
+        network.startMock(
+            exchange -> {
+              if (!exchange.getRequestMethod().equals("PUT")) {
+                TestNetwork.sendJson(exchange, 200, "{\"time_ms\":7}");
+                return;
+              }
+              queries.add(exchange.getRequestURI().getQuery());
+              exchange.getResponseHeaders().set("Quorate-Clock-Ms", "9000000000000");
+              TestNetwork.sendJson(
+                  exchange, 408, "{\"error\":\"request_timeout\",\"message\":\"late\"}");
+            });
+
+    var unused =
+        network
+            .connectHttp(network.invite, gateway)
+            .commitAsync(network.operator.createPortableTransactionId(), APPEND);
+
+    TestNetwork.waitUntil(
+        () -> queries.stream().anyMatch(query -> query.contains("deadline_ms=90000000")));
   }
 
   /** A commit that starts just before its deadline, and then waits for the nodes. */

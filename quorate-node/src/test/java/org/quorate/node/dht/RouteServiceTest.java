@@ -144,10 +144,15 @@ class RouteServiceTest {
     RouteRequest.Builder request = createRequest(Collections.nCopies(512, routes.get(300)));
 
     crowded.receiveMessage(inviteNode.peer, Message.newBuilder().setRouteRequest(request).build());
-    large.runFor(20_000);
+    // The invite's node fills its own map meanwhile, so it is checked when the download ends.
+    long deadlineMillis = large.getNowMillis() + 10_000;
+    while (crowded.routeCache.countRoutes() < routes.size()
+        && large.getNowMillis() < deadlineMillis) {
+      large.runFor(100);
+    }
 
     assertThat(crowded.routeCache.countRoutes()).isEqualTo(routes.size());
-    assertThat(inviteNode.routeCache.countRoutes()).isLessThan(routes.size() * 2 / 3);
+    assertThat(inviteNode.routeCache.countRoutes()).isLessThan(routes.size() / 4);
   }
 
   /** A node estimates the network's size from the density of its neighbors. */

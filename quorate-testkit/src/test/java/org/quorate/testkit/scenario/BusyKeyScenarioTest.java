@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,7 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.testing.KnownBugError;
+import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.LinkModel;
 
@@ -32,7 +34,11 @@ final class BusyKeyScenarioTest extends MemberScenario {
 
   @BeforeEach
   void startClients() {
-    startLendingCluster(3);
+    startClusterAndClients(createSettings());
+  }
+
+  private void startClusterAndClients(ClusterSettings settings) {
+    startLendingCluster(3, settings);
     cluster
         .getNetwork()
         .setLinkModel(LinkModel.createUniform(Duration.ofMillis(50), Duration.ofMillis(120)));
@@ -98,7 +104,27 @@ final class BusyKeyScenarioTest extends MemberScenario {
   /** Each transfer gives way to the older functions, so it can wait for all of their locks. */
   @Test
   void transfersCommitAmongSlowFunctionsOfReadOnlyMember() {
+    runTransfersAmongSlowFunctions(Duration.ofSeconds(12), Scenario::assertCommitted);
+  }
+
+  /** About 1 seed in 30 has a transfer that times out, and the first such seed ends the test. */
+  @Test
+  @ExpectedToFail(value = "delegated-function-starves", withExceptions = KnownBugError.class)
+  void transfersWithShortTimeoutCommitAmongSlowFunctionsOfReadOnlyMember() {
+    for (long seed = 1; seed <= 200; seed++) {
+      startClusterAndClients(ClusterSettings.createDefault(seed));
+      runTransfersAmongSlowFunctions(
+          Duration.ofSeconds(8),
+          call -> {
+            KnownBugError.throwIf(isRefused(call, RefusalReason.CONFLICT));
+            assertCommitted(call);
+          });
+    }
+  }
+
+  private void runTransfersAmongSlowFunctions(Duration timeout, Consumer<Call> resultCheck) {
     SimulatedClient reader = cluster.addClient(createMember("eve", "read:deposit/*"));
+    ada.setTimeout(timeout);
     List<Call> reads = new ArrayList<>();
     List<TransactionBody> functions = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
@@ -117,7 +143,7 @@ final class BusyKeyScenarioTest extends MemberScenario {
           }
         }
       }
-      assertCommitted(call);
+      resultCheck.accept(call);
     }
 
     // The reader's commits raise the versions too.

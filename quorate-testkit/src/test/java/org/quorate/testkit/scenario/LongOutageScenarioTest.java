@@ -118,7 +118,7 @@ class LongOutageScenarioTest extends Scenario {
                 Duration.ofSeconds(5),
                 Duration.ofMinutes(10)))
         .isTrue();
-    KnownBugError.throwIf(isLate);
+    KnownBugError.throwIf(isLate || !foreignCopies.isEmpty());
   }
 
   /** Ends 75 s after the victims' return, and returns the owners from before the outage. */

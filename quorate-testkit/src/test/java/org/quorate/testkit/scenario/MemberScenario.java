@@ -7,6 +7,7 @@ import org.quorate.api.Permission;
 import org.quorate.api.Principal;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** A lending app whose members have credentials. Every record starts at version 1. */
@@ -54,7 +55,11 @@ abstract class MemberScenario extends Scenario {
   }
 
   final void startLendingCluster(int nodeCount) {
-    startCluster(nodeCount);
+    startLendingCluster(nodeCount, createSettings());
+  }
+
+  final void startLendingCluster(int nodeCount, ClusterSettings settings) {
+    startCluster(nodeCount, settings);
     writeRecords(RECORDS);
   }
 

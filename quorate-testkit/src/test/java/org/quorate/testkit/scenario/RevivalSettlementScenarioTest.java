@@ -207,7 +207,7 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
     InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
 
     assertThat(inDoubt.omissions())
-        .filteredOn(omission -> omission.contains("limit"))
+        .filteredOn(omission -> !omission.startsWith("any commit whose outcome is lost"))
         .containsExactly("the earliest commits, because its limit is 200000");
     assertThat(Iterables.getLast(inDoubt.transactions()).keys()).containsOnly(Keys.encodeKey(KEY));
   }

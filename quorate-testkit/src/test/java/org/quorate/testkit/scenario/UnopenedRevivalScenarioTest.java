@@ -282,7 +282,6 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     assertOneChainServes(expectedValue);
   }
 
-  /** Asserts that the lost owners' commits survive if the command fails. */
   /** Returns the value of {@link #KEY} that the reported results imply. */
   private String partitionOwnerWhen(BooleanSupplier condition) {
     loseMajority(3, createSettings());
