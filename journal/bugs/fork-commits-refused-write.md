@@ -53,3 +53,5 @@ and the fork's acknowledgements would still meet the condition.
 **The seed.** With this fix applied to 790d3665, seed 236533 passes.
 
 **Tests.** `ForkedOutcomeScenarioTest` and `mutations/writes.toml`. `idWithRefusedWriteDoesNotResolveAsCommitted` is expected to fail.
+
+**Open conditions.** A transaction locks a record on such a fork, and the real owners then refuse its write. Its other writes still apply, and its ID resolves as committed.

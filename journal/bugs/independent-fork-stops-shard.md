@@ -17,4 +17,4 @@ A rule that keeps the first chain in run 1 sets the acknowledged commits of run 
 **Test.** `RivalResumptionScenarioTest.forkWithMajorityOfNewNodesDoesNotStopNetwork` is expected to fail.
 A random run has no operator, so it ends there; see [how a run is attributed](../known-issue-attribution.md).
 
-**Open conditions.** The network and a fork have both restarted from the same configuration, and the fork gains a majority of new nodes. When they meet, a shard with the same prefix on both sides stops until `recover --keep`.
+**Open conditions.** The network and a fork have both restarted from the same configuration, and the fork gains a majority of new machines. When they meet, every shard that overlaps the fork stops until `recover --keep`.

@@ -15,5 +15,6 @@ An answer reports the clock at its end, or a slow one would shorten the next tim
 **Test.** `GatewayFaultTest#deadlineFollowsClockOfGateway` and `#deadlineShortensTimeoutOfGateway`, and `contract.test.ts`.
 
 **Left.** A gateway cannot date a request without `deadline_ms`. A deadline is late by as much as its gateway's clock is behind that of the gateway that answered last.
+`GatewayFaultTest#delayedRequestDoesNotCommitAtGatewayWithSlowerClock` is expected to fail.
 
 **Failed attempt.** The first fix missed a `PUT` after a locked read, which kept that read's timeout and committed 2 s late in a second model-run test. The `PUT` now shortens it.

@@ -2,6 +2,7 @@ package org.quorate.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.net.URI;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -32,6 +34,7 @@ import org.quorate.client.RecordClient;
 import org.quorate.client.Watch;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.testing.KnownBugError;
 
 /** Gateways that are paused, slow or cut off from the nodes. */
 @Tag("slow")
@@ -55,6 +58,39 @@ class GatewayFaultTest extends NetworkTest {
     Thread.sleep(3_000);
 
     assertThat(client.resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
+  }
+
+  /** The client has its time from a gateway whose clock is a minute ahead of the other one's. */
+  @Test
+  @ExpectedToFail(value = "late-http-commit", withExceptions = KnownBugError.class)
+  void delayedRequestDoesNotCommitAtGatewayWithSlowerClock() throws Exception {
+    CompletableFuture<ProxyCall> delayed = new CompletableFuture<>();
+    URI proxy =
+        network.startMock(
+            exchange -> {
+              if (exchange.getRequestMethod().equals("PUT")) {
+                delayed.complete(
+                    new ProxyCall(HttpClient.newHttpClient(), network.gateway, exchange));
+                return;
+              }
+              exchange
+                  .getResponseHeaders()
+                  .set("Quorate-Clock-Ms", Long.toString(System.currentTimeMillis() + 60_000));
+              TestNetwork.sendJson(exchange, 200, "{\"time_ms\":7}");
+            });
+    TransactionId id = network.operator.createPortableTransactionId();
+    assertThat(
+            network
+                .connectHttp(network.invite, proxy)
+                .withTimeout(Duration.ofSeconds(3))
+                .commit(id, APPEND))
+        .isEqualTo(new TransactionResult.Unknown(id));
+    assumeTrue(delayed.isDone(), "the request was sent within the timeout");
+
+    int status = delayed.get().fetchResponse().statusCode();
+
+    KnownBugError.throwIf(status == 200);
+    assertThat(network.operator.resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
   }
 
   @Test

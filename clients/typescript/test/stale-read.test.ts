@@ -1,0 +1,43 @@
+// An unhandled rejection ends its process, so the function runs in a child.
+
+import { spawnSync } from "node:child_process";
+import { testKnownBug } from "./known-bug.js";
+
+/** Its scripted gateway changes the record "a" once, between the first two snapshots. */
+const PROGRAM = `
+  import { setImmediate } from "node:timers/promises";
+  import { QuorateClient } from "${new URL("../src/index.js", import.meta.url)}";
+  let snapshotCount = 0;
+  const fetch = async (url) => {
+    if (!url.pathname.endsWith("/snapshot")) {
+      return Response.json({ id: "01b8dac5-db81-76c5-86a8-e168039fd12a", outcome: "committed" });
+    }
+    const version = Math.min(++snapshotCount, 2);
+    const keys = url.searchParams.getAll("key");
+    return Response.json({ records: keys.map((key) => ({ key, version, value: "1" })) });
+  };
+  await new QuorateClient({ url: "http://127.0.0.1:1", fetch }).runTransaction(async (transaction) => {
+    await transaction.get("a");
+    const helper = (async () => (await transaction.get("b")).value)();
+    for (let index = 0; index < 1000; index++) await setImmediate();
+    transaction.put("a", await helper);
+  }).then((result) => console.log(result.outcome), () => console.log("rejected"));
+`;
+
+testKnownBug(
+  "reruns a function that awaits other work before a helper's stale read",
+  {
+    name: "typescript-conflict-kills-process",
+    correctResult: "committed",
+    knownWrongResult: "has changed since",
+  },
+  async () => {
+    const child = spawnSync(process.execPath, ["--input-type=module", "--eval", PROGRAM], {
+      encoding: "utf8",
+    });
+
+    return child.status === 0
+      ? child.stdout.trim()
+      : (child.stderr.match(/has changed since/)?.[0] ?? child.stderr);
+  },
+);
