@@ -25,7 +25,11 @@ The first guess was that three lines had to go. Scenarios with unequal prefixes 
 ## Cost
 
 - A fork with a majority of new machines now stops every shard that it overlaps and meets, until `recover --keep`. Before, a network that had split further kept serving.
+- If both chains have split and one has restarted since, each of its branch names needs its own `--keep`. An independent test on real nodes showed that.
 - A shard that rejects a fork needs one handoff.
 - If a network's list of 32 participants has dropped the restored machines, both chains look independent and stop. This was not run.
 - Owners in conflict repeat a report for each pair of overlapping shards. 21 simulated nodes sent 1,900 reports a second, and 32 sent 11,000, before obsolete
   configurations were left out. It was not measured afterwards.
+
+Random seeds 920001 to 920300 pass with this change, and 920301 to 920600 with the [order of resumptions](bugs/larger-fork-replaces-chain.md) too.
+No test needs the rejecting route that `ConflictReporter` sends to nodes; only the one for clients has a mutation.
