@@ -20,7 +20,7 @@ was read by an independent, model-run review. A verdict is from reading unless i
 | 47322daf, `LongOutageScenarioTest` | Passes. Its wait of 60 s gives an age of 102,597 ms, and the fixed one is 102,632 ms | Unchanged. An older network is an expected failure |
 | 7de4215b, `RouteServiceTest` | The test was wrong: the download takes 6.5 s, and nothing promises 3 s. The invite's node fills its own map meanwhile | Below 1/4 of the routes again, checked when the download ends, within 10 s |
 | ab3cfcc0, `FunctionOrderTest` | The test was wrong: a validated read permits the decline | Each decline needs a validation, a second attempt or a snapshot in the client's counters |
-| ffd90dc8, `RandomRevivalTest` | All 12 seeds pass, with 4 orphans and with half of the attempts orphaned | The suite runs 3 seeds with 4 orphans |
+| ffd90dc8, `RandomRevivalTest` | All 12 seeds pass, with 4 orphans and with half of the attempts orphaned | All 12 run again, with 4 orphans, since the earlier load passed without the lists of breaks too |
 
 ## Accepted
 

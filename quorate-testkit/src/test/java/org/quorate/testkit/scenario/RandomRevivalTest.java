@@ -76,12 +76,8 @@ class RandomRevivalTest extends Scenario {
     runRevivals(seed, /* losesBreaks= */ false);
   }
 
-  static LongStream listBreakSeeds() {
-    return listSeeds().limit((listSeeds().count() + 3) / 4);
-  }
-
   @ParameterizedTest
-  @MethodSource("listBreakSeeds")
+  @MethodSource("listSeeds")
   void commitsNoBrokenAttemptBesideSurvivingRival(long seed) {
     runRevivals(seed, /* losesBreaks= */ true);
   }
