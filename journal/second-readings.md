@@ -47,3 +47,23 @@ was read by an independent, model-run review. A verdict is from reading unless i
 - **A power cut:** holds, and needs a restore before the next start. A directory sync for each batch would close it, so this is a choice of speed and no impossibility.
 - **Not listed:** a tool that detects renames and writes in place can give the existing file its earlier name, with its birth time. The store is then only suspect, as in
   `DataDirectoryTest#storeIsSuspectAfterRestoreInPlace`. No such tool was run.
+
+## Later changes
+
+Another independent, model-run review read these, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `ConflictObserver`, after "Let no chain prevail over one that has resumed before it" | **Weaker than the change needs.** It trusts the times that the nodes state, and takes a missing one for 0. It thus excuses an outage that a wrong or missing time causes although all clocks are right. It should require a clock fault. No test covers that branch. The history is still checked |
+| `restoredFoundersDoNotStopNetworkThatNeverSplit` | Deliberate, and **weaker**: its two cases with clocks 10 minutes behind passed in e081b48a, and now assert the outage. No expected failure keeps them, although "Clocks" in the guarantees tolerates a minority of wrong clocks |
+| `clonedMajorityWithNewNodesDoesNotReplaceNetwork` | Stricter: a plain test with right clocks, also for restored nodes. The expected failure remains with wrong clocks |
+| `rejectionOfEarlierConfigurationDoesNotReplaceNetwork`, `SiblingScenarioTest`, `UnequalMachinesScenarioTest` | As strict: the setups changed, and no assertion was removed |
+| `Conflict.tla` | Deliberate: `MinorityStopsNothing` exempts a fork that seems older, and `RealChainIsKept` is stronger |
+| 4c713bc7: `PartitionUpgradeTest`, `GatewayFaultTest`, `RevivalSettlementScenarioTest`, `LongOutageScenarioTest` | As strict, with the expected failures |
+| 4c713bc7: `BusyKeyScenarioTest` | Stricter than before. Both forms check the balances, and no longer the version 21 of e081b48a |
+| 4c713bc7: `RouteServiceTest`, `FunctionOrderTest` | Stricter than before. Unlike their first forms they permit 10 s for 3 s, and a decline after any second attempt or snapshot read |
+
+| Argument from two histories | Verdict |
+|---|---|
+| [restored-chain-skips-high-version](bugs/restored-chain-skips-high-version.md) | Holds for a line outside an export. It does not cover a chain of exports into a shard that a revival created empty, whose last lines give network and time. Left to try: exports state each line's floor, which helps only new files |
+| [old-id-commits-in-new-network](bugs/old-id-commits-in-new-network.md) | The histories are equal, but the second ID need not commit. By [the rules](../docs/protocol/retention.md#retention), the first watermark expires it from the network's eighth day, and clocks 8 days behind already make it an input error. Left to try: the expired receipt, if the client's clock agrees with network time. Its cost is that such clocks expire the ID from the first day |
