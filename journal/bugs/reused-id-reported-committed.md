@@ -7,6 +7,7 @@ Found by an independent, model-run test of retries. In each case the caller's wr
 | TypeScript, after a failed first request | The client ignored every error of a later request, also `id_reused` | Fixed: it rejects with that error |
 | A Java function under the ID of a fixed request | A function never looked at the receipt's fingerprint | Fixed |
 | Over HTTP, a function under the ID of an empty request, or the reverse | The client sent an empty request as a function's, because the gateway took no other | Fixed: it sends `allow_empty` |
+| An ID whose receipt a revival has restored from a decision | The decision omitted the fingerprint, because other members see it | Fixed: nodes remove it for those members (`FingerprintFilter`), and a delegate's receipt equals its member's. It costs 9 bytes in each `COMMIT`. Open if the decision is of 0.3.0, or is inferred from a record or its lock |
 | A Java function under the ID of another function | The same | Open |
 | An ID that release 0.1.0 committed | Its receipt has no fingerprint | Open, for one retention period after the upgrade |
 
@@ -21,7 +22,7 @@ A correct retry may read other keys, such as today's, or come from the next buil
 `byEarlierCall` does tell that this call wrote nothing. Likewise a receipt of 0.1.0 is the same for two requests
 that put different values, and outcomes are promised to survive the upgrade. Its list of keys could expose some reuse, but the migration drops it.
 
-**Tests.** `TransactionResultsTest#acceptsOnlySameWritesFromFunctionUnderIdOfFixedRequest` and
+**Tests.** `RevivedOutcomeScenarioTest#restoredReceiptHasFingerprintOfRequest` and `keepsDelegatedCommit`; `TransactionResultsTest#acceptsOnlySameWritesFromFunctionUnderIdOfFixedRequest` and
 `retryOfFunctionMayComputeOtherWrites`; `QuorateHttpClientTest#emptyCommitIsFixedRequest`; in TypeScript, "rejects another request under a committed ID after
 a failed request". The open cases are `TransactionResultsTest#rejectsOtherFunctionUnderCommittedId` and
 `StoreFixtureTest#rejectsOtherRequestUnderIdWhoseReceiptHasNoFingerprint`.
