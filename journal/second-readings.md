@@ -54,8 +54,8 @@ Another independent, model-run review read these, and ran nothing.
 
 | Test | Verdict |
 |---|---|
-| `ConflictObserver`, after "Let no chain prevail over one that has resumed before it" | **Weaker than the change needs.** It trusts the times that the nodes state, and takes a missing one for 0. It thus excuses an outage that a wrong or missing time causes although all clocks are right. It should require a clock fault. No test covers that branch. The history is still checked |
-| `restoredFoundersDoNotStopNetworkThatNeverSplit` | Deliberate, and **weaker**: its two cases with clocks 10 minutes behind passed in e081b48a, and now assert the outage. No expected failure keeps them, although "Clocks" in the guarantees tolerates a minority of wrong clocks |
+| `ConflictObserver`, after "Let no chain prevail over one that has resumed before it" | **Weaker than the change needs.** It trusts the times that the nodes state, and takes a missing one for 0. It thus excuses an outage that a wrong or missing time causes although all clocks are right. It now requires clock errors that explain the inversion. No test covers that branch. The history is still checked |
+| `restoredFoundersDoNotStopNetworkThatNeverSplit` | Deliberate, and **weaker**: its two cases with clocks 10 minutes behind passed in e081b48a, and now assert the outage. The first is now also an expected failure of `independent-fork-stops-shard` |
 | `clonedMajorityWithNewNodesDoesNotReplaceNetwork` | Stricter: a plain test with right clocks, also for restored nodes. The expected failure remains with wrong clocks |
 | `rejectionOfEarlierConfigurationDoesNotReplaceNetwork`, `SiblingScenarioTest`, `UnequalMachinesScenarioTest` | As strict: the setups changed, and no assertion was removed |
 | `Conflict.tla` | Deliberate: `MinorityStopsNothing` exempts a fork that seems older, and `RealChainIsKept` is stronger |

@@ -95,6 +95,20 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     growNetworkAndCommit(5);
     startFork(nodeA, nodeB, 3);
 
+    verifyNetworkServesAfterContact();
+  }
+
+  @ExpectedToFail(value = "independent-fork-stops-shard", withExceptions = KnownBugError.class)
+  @Test
+  void restoredFoundersWithSlowClocksDoNotStopNetwork() {
+    growNetworkAndCommit(5);
+    forkClockOffset = Duration.ofMinutes(-10);
+    startFork(nodeA, nodeB, 0);
+
+    verifyNetworkServesAfterContact();
+  }
+
+  private void verifyNetworkServesAfterContact() {
     removeNetworkFaults();
     runSeconds(30);
 

@@ -39,6 +39,7 @@ final class ConflictObserver implements MessageObserver {
   private final SetMultimap<RoleId, ByteString> nodeKeysByRole = LinkedHashMultimap.create();
 
   private final Map<Resumption, Long> statedMillisByResumption = new HashMap<>();
+  private long maxClockErrorMillis;
 
   ConflictObserver(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -46,6 +47,11 @@ final class ConflictObserver implements MessageObserver {
 
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
+    if (!sender.isOutboundOnly()) {
+      long trueMillis = SimulatedHost.START_EPOCH_MILLIS + cluster.getQueue().getMillis();
+      maxClockErrorMillis =
+          Math.max(maxClockErrorMillis, Math.abs(sender.getWallClockMillis() - trueMillis));
+    }
     for (Configuration successor : message.getHandoff().getSuccessors().getConfigurationsList()) {
       if (successor.getResumptionTimesCount() > 0 && !sender.isOutboundOnly()) {
         statedMillisByResumption.putIfAbsent(
@@ -103,9 +109,9 @@ final class ConflictObserver implements MessageObserver {
     if (findFirstRoleIndex(second, first) < findFirstRoleIndex(first, second)) {
       return findStoppableRoute(/* first= */ second, /* second= */ first);
     }
-    return isIndependent(first, second)
-            && !isIndependent(second, first)
-            && getStatedMillis(first, second) <= getStatedMillis(second, first)
+    long inversionMillis = getStatedMillis(first, second) - getStatedMillis(second, first);
+    boolean isInvertedByClocks = inversionMillis > 0 && inversionMillis <= 2 * maxClockErrorMillis;
+    return isIndependent(first, second) && !isIndependent(second, first) && !isInvertedByClocks
         ? null
         : first;
   }
