@@ -11,7 +11,8 @@ both histories, and the command lists it with its keys. [The protocol](../docs/p
 | Adopt the accept, as before | Violates `AbandonStays` |
 | Always abandon it | Violates `KnownCommitStays`: it half applies a commit that another shard has applied |
 | Ask for evidence, and never trust an accept | Violates `KnownCommitStays`: the move of a stopped network loses a commit |
-| Ask for evidence, and without any trust only a merged majority | Holds. Chosen |
+| Ask for evidence, and without any trust a merged majority | Built first. Violates `AbandonStays` once an owner is [restored](bugs/restored-copy-revives-refused-id.md) |
+| The same, if a quorum of the merged stores has the accept | Holds. Chosen |
 
 A register had no keys for its conditions, so it now stores them. A register of an earlier release is judged by its carried writes alone.
 
@@ -33,4 +34,4 @@ A register had no keys for its conditions, so it now stores them. A register of 
 | `UnpromptedAbortScenarioTest#learnerAnnouncesAbortWhoseProposalItHasMissed` | It counted queries, and failed with 9 of 10 seeds before this change. It now asserts each announcement, and has a mutation |
 | `BusyKeyScenarioTest#transfersCommitAmongSlowFunctionsOfReadOnlyMember` | It failed with 7 of 30 seeds before this change. In 5 it overlooked that the reader's commits raise the version. In 2 a transfer exceeded its 8 s; in the traced case it gave way to older functions, by design. It now has the default timeout and checks both balances. A new test with a mutation checks the limit of 1 s |
 | `RandomRevivalTest` | A reported commit may end as expired if no survivor had its outcome at the loss. None of its writes may then apply |
-| `LostBreakScenarioTest`, and the revivals of `LockBreakScenarioTest` | A second owner returns from an early backup. Otherwise the new rule would abandon each orphan before the lists of breaks are tested |
+| `LostBreakScenarioTest`, and the revivals of `LockBreakScenarioTest` | A second owner returns from an early backup, and the survivor has the registers of an earlier release. Otherwise the new rule would abandon each orphan before the lists of breaks are tested |

@@ -12,12 +12,12 @@ VARIABLES accepted, \* by each decision owner: "none", "commit", or "abandon" at
           chosen,   \* by the lost chain
           informed, \* the decision owners that have stored that outcome
           evidence, \* the outcome that the owners of the attempt's keys can still show
-          survivors,
+          survivors, isRestored,
           result    \* of the revived shard
 
 Init ==
   /\ accepted = [owner \in Owners |-> "none"] /\ chosen = "none" /\ informed = {}
-  /\ evidence = "none" /\ survivors = {} /\ result = "none"
+  /\ evidence = "none" /\ survivors = {} /\ result = "none" /\ isRestored = FALSE
 
 AcceptCommit(owner) ==
   /\ accepted[owner] = "none"
@@ -35,14 +35,23 @@ AnnounceOutcome ==
   /\ chosen # "none" /\ informed' \in {informed \cup {owner} : owner \in Owners} \cup {informed}
   /\ evidence' \in {chosen, "none"} /\ UNCHANGED <<accepted, chosen>>
 
+HasAcceptQuorum(owners) == {owner \in owners : accepted[owner] = "commit"} \in Quorums
+
+(* An owner returns from a backup that precedes the attempt. *)
+RestoreOwner(owner) ==
+  /\ chosen # "none" /\ ~isRestored /\ isRestored' = TRUE
+  /\ accepted' = [accepted EXCEPT ![owner] = "none"] /\ informed' = informed \ {owner}
+  /\ UNCHANGED <<chosen, evidence, survivors, result>>
+
 TrustsAccept(owners) ==
   CASE Weakening = "TrustMinorityAccept" -> TRUE
     [] Weakening = "DistrustMajorityAccept" -> FALSE
-    [] OTHER -> owners \in Quorums
+    [] Weakening = "TrustMergedMajority" -> owners \in Quorums
+    [] OTHER -> HasAcceptQuorum(owners)
 
 Revive(owners) ==
   LET values == {accepted[owner] : owner \in owners}
-  IN /\ survivors' = owners /\ UNCHANGED <<accepted, chosen, informed, evidence>>
+  IN /\ survivors' = owners /\ UNCHANGED <<accepted, chosen, informed, evidence, isRestored>>
      /\ result' = IF owners \cap informed # {} THEN chosen
                   ELSE IF "abandon" \in values \/ "commit" \notin values THEN "abandon"
                   ELSE IF evidence # "none" /\ Weakening # "IgnoreEvidence" THEN evidence
@@ -50,15 +59,17 @@ Revive(owners) ==
 
 Next ==
   /\ result = "none"
-  /\ \/ /\ (\E owner \in Owners : AcceptCommit(owner)) \/ (\E quorum \in Quorums : ChooseAbandon(quorum))
+  /\ \/ \E owner \in Owners : RestoreOwner(owner)
+     \/ /\ ~isRestored
+        /\ (\E owner \in Owners : AcceptCommit(owner)) \/ (\E quorum \in Quorums : ChooseAbandon(quorum))
            \/ AnnounceOutcome
-        /\ UNCHANGED <<survivors, result>>
+        /\ UNCHANGED <<survivors, result, isRestored>>
      \/ \E owners \in SUBSET Owners : Revive(owners)
 
 AbandonStays == chosen = "abandon" => result # "commit"
 
 KnownCommitStays ==
   (chosen = "commit" /\ result = "abandon") =>
-    /\ survivors \notin Quorums /\ survivors \cap informed = {}
+    /\ ~HasAcceptQuorum(survivors) /\ survivors \cap informed = {}
     /\ evidence = "none" \/ \A owner \in survivors : accepted[owner] = "none"
 =============================================================================

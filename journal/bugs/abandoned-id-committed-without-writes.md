@@ -10,7 +10,6 @@ their cached `ABANDON`, which counted as a delivery. Without the cache they ackn
 
 **Fix.** The same; see [revived-accepts.md](../revived-accepts.md). A cached `ABANDON` also overrides the accept of a restored majority.
 
-**What remains.** A majority that is restored from a backup with the accept still commits it, if no record owner has the later `ABANDON` cached.
-Its stores equal those of a network that was stopped and moved, which must keep the commit.
+**What remains.** See [restored-copy-revives-refused-id](restored-copy-revives-refused-id.md).
 
 **Tests.** `RevivedAcceptScenarioTest#expiresIdWhoseLocksWereReleased` and `#expiresIdThatWasAbandonedAfterBackup`.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Acceptors;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Epochs;
@@ -105,7 +106,10 @@ final class Recovery {
         && Epochs.getGeneration(adopted.getAcceptedEpoch())
             < Epochs.getGeneration(proposal.getPromiseEpoch())) {
       checkLostCommit(
-          promises, adopted.getAcceptedEpoch() < promises.get(0).getMinorityRevivalEpoch());
+          promises,
+          adopted.getAcceptedEpoch() < promises.get(0).getMinorityRevivalEpoch()
+              || !Records.commitsTransaction(adopted.getAccepted())
+              || (adopted.hasAcceptors() && !Acceptors.isQuorum(adopted.getAcceptors())));
     } else {
       deliverAndPropose(promises);
     }
@@ -114,8 +118,8 @@ final class Recovery {
   /**
    * Checks a COMMIT that was accepted before a revival, against what the owners of its keys know.
    *
-   * @param isMinorityAccept whether lost owners could choose ABANDON without any survivor. The ID
-   *     may then have been refused, so the attempt commits only if an owner shows that it has.
+   * @param isMinorityAccept whether lost or restored owners could have chosen ABANDON. The ID may
+   *     then have been refused, so the attempt commits only if an owner shows that it has.
    */
   private void checkLostCommit(List<RegisterReply> promises, boolean isMinorityAccept) {
     Set<ByteString> keys = new LinkedHashSet<>(proposal.getConditionKeysList());

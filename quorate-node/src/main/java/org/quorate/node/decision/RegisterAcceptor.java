@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Acceptors;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.transaction.paxos.Proposals;
+import org.quorate.protocol.wire.AcceptorSet;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.Register;
@@ -71,7 +74,12 @@ public final class RegisterAcceptor {
       }
     } else {
       reply.setKind(RegisterReply.Kind.ACCEPTED);
+      AcceptorSet acceptors = Acceptors.createSet(replica.getVoter());
       next.setPromisedBallot(ballot)
+          .setAcceptors(
+              stored.getAcceptedBallot() == ballot
+                  ? Acceptors.mergeSets(stored.getAcceptors(), acceptors)
+                  : acceptors)
           .setAcceptedBallot(ballot)
           .setAcceptedEpoch(replica.getId().getEpoch())
           .setAccepted(proposal.getDecision())
@@ -79,6 +87,10 @@ public final class RegisterAcceptor {
           .addAllWrites(proposal.getWritesList())
           .clearConditionKeys()
           .addAllConditionKeys(Proposals.removeConditions(proposal).getConditionKeysList());
+      if (!Records.commitsTransaction(proposal.getDecision())) {
+        // R11: aborts are most of an overload's work, and a revival expires their IDs anyway.
+        next.clearAcceptors();
+      }
       for (KeyChange write : proposal.getWritesList()) {
         if (write.getKey().equals(row.getKey())) {
           // An accept is also the acknowledgement of the receipt's write.
@@ -95,7 +107,7 @@ public final class RegisterAcceptor {
     if (isRecovery && reply.getKind() == RegisterReply.Kind.PROMISED) {
       reply.setMinorityRevivalEpoch(replica.getConfiguration().getMinorityRevivalEpoch());
     } else {
-      next.clearWrites().clearConditionKeys();
+      next.clearWrites().clearConditionKeys().clearAcceptors();
     }
     return reply.setRegister(next).build();
   }

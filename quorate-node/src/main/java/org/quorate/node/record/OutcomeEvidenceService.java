@@ -57,14 +57,17 @@ final class OutcomeEvidenceService {
 
   private @Nullable Decision findDecision(LiveRow row, OutcomeEvidenceRequest request) {
     Record record = row.getRecord();
-    // After a guarded update, only the timestamp identifies the attempt.
+    Decision cached = context.recentDecisions().get(request.getAttemptId());
+    // After a guarded update, only the timestamp identifies the attempt, and another may share it.
     if (record.getWriter() == request.getAttemptId()
-        || (record.getWriter() == 0 && record.getTimestamp() == request.getCommitTimestamp())) {
+        || (cached == null
+            && record.getWriter() == 0
+            && record.getTimestamp() == request.getCommitTimestamp())) {
       return Records.createCommit(record.getTimestamp());
     }
     RecordLock lock = row.getLock(request.getAttemptId());
     return lock != null && lock.isCommitted()
         ? Records.createCommit(lock.getCommitTimestamp())
-        : context.recentDecisions().get(request.getAttemptId());
+        : cached;
   }
 }

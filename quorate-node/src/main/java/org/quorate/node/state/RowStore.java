@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Acceptors;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
@@ -326,11 +327,20 @@ public final class RowStore {
           .clearWrites()
           .addAllWrites(source.getWritesList())
           .clearConditionKeys()
-          .addAllConditionKeys(source.getConditionKeysList());
+          .addAllConditionKeys(source.getConditionKeysList())
+          .clearAcceptors();
+    }
+    if (source.hasAcceptors() && source.getAcceptedBallot() == merged.getAcceptedBallot()) {
+      merged.setAcceptors(Acceptors.mergeSets(merged.getAcceptors(), source.getAcceptors()));
     }
     if (merged.getAcceptedEpoch() < merged.getEmptyEpoch()) {
       // A former owner's disk can hold an accept that a later epoch has proven ABANDON without.
-      merged.clearAccepted().clearAcceptedBallot().clearWrites().clearConditionKeys();
+      merged
+          .clearAccepted()
+          .clearAcceptedBallot()
+          .clearWrites()
+          .clearConditionKeys()
+          .clearAcceptors();
     }
     if (source.hasChosen()) {
       merged.setChosen(source.getChosen());

@@ -322,13 +322,13 @@ class LockBreakScenarioTest extends Scenario {
   @Test
   void revivedShardTakesWriteDespiteUnchosenBreak() {
     startCluster(3, createSettings().withoutInvariantChecks());
-    DiskImage backup = nodeB.captureDisk();
     dropMessages(PROBE.or(Messages.CHANGE));
     MessageRule accepts = dropMessages(BREAK_ACCEPT.and(Messages.matchRecipients(nodeB, nodeC)));
     Call call = startOrphan();
+    DiskImage backup = nodeB.captureDisk();
     awaitMatches(accepts, 2);
     runSeconds(1);
-    replaceMajorityWithBackup(backup);
+    restoreMajority(backup);
     runSeconds(15);
 
     recoverShards();

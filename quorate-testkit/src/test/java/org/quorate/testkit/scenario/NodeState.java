@@ -9,6 +9,7 @@ import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.Route;
@@ -65,6 +66,21 @@ final class NodeState {
     store.putMessage(key, state.toBuilder().setServedAfterResumption(true).build());
     node.getStorage()
         .put(RecordCodec.createStorageKey(record.getKey()), RecordCodec.encodeValue(record));
+    store.sync(() -> {});
+    node.rollBackDisk(node.getStorage().captureSyncedImage());
+  }
+
+  /** Stops {@code node} with its registers as an earlier release stores them. */
+  static void stopWithoutAcceptors(SimulatedNode node) {
+    NodeStore store = new NodeStore(node.getStorage(), () -> 0);
+    for (Row row : store.loadTable(NodeStore.Table.REGISTERS, Row.parser())) {
+      Register register = row.getRegisters(0);
+      if (register.hasAcceptors()) {
+        store.putMessage(
+            NodeStore.Table.REGISTERS.createKey(register.getAttemptId(), row.getRecord().getKey()),
+            row.toBuilder().setRegisters(0, register.toBuilder().clearAcceptors()).build());
+      }
+    }
     store.sync(() -> {});
     node.rollBackDisk(node.getStorage().captureSyncedImage());
   }

@@ -81,7 +81,35 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "rival");
   }
 
-  /** The restored stores are a majority, and precede the ABANDON. */
+  /** The restored stores have forgotten their votes for the abort. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void expiresAbortedIdBesideStoresFromEarlierBackup(int restoredCount) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    List<SimulatedNode> others = List.of(nodeA, nodeB);
+    var disks = others.stream().map(SimulatedNode::captureDisk).toList();
+    SimulatedClient client = addClient();
+    Call call = startMinorityAccept(client, client.createTransactionId(), List.of(nodeC), others);
+    nodeC.restoreFiles(nodeC.captureDisk());
+    removeNetworkFaults();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    others.forEach(SimulatedNode::crash);
+    runSeconds(1);
+    for (int index = 0; index < restoredCount; index++) {
+      others.get(index).restoreFiles(disks.get(index));
+      others.get(index).start();
+    }
+    nodeC.start();
+    cluster.setBootstrapNodes(List.of(nodeC));
+    runSeconds(15);
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
+  }
+
+  /** The restored stores are a majority, and an earlier release has stored the accept. */
   @Test
   void expiresIdThatWasAbandonedAfterBackup() {
     startShardedCluster(createSettings().withoutInvariantChecks());
@@ -89,6 +117,8 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     var disks = others.stream().map(SimulatedNode::captureDisk).toList();
     Call call = abandonBesideAcceptors(decisionOwners.subList(0, 1), others);
     others.forEach(SimulatedNode::crash);
+    decisionOwners.get(0).start();
+    NodeState.stopWithoutAcceptors(decisionOwners.get(0));
     decisionOwners.get(0).restoreFiles(decisionOwners.get(0).captureDisk());
     for (int index = 0; index < 3; index++) {
       others.get(index).restoreFiles(disks.get(index));

@@ -442,10 +442,20 @@ abstract class Scenario {
   }
 
   /**
-   * Ends the network faults, crashes C, and restarts B from the restored {@code backup}. A revival
-   * then merges a majority of three owners, so it adopts the accepts of A.
+   * Like {@link #restoreMajority}, but adopts the accepts of A, which restarts with an earlier
+   * release's registers.
    */
   final void replaceMajorityWithBackup(DiskImage backup) {
+    NodeState.stopWithoutAcceptors(nodeA);
+    restoreMajority(backup);
+    nodeA.start();
+  }
+
+  /**
+   * Ends the network faults, crashes C, and restarts B from the restored {@code backup}. A revival
+   * then merges a majority of three owners, and adopts what both have accepted.
+   */
+  final void restoreMajority(DiskImage backup) {
     nodeC.crash();
     nodeB.restoreFiles(backup);
     removeNetworkFaults();
