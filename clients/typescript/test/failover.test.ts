@@ -75,3 +75,22 @@ testKnownBug(
     return conflictCount;
   },
 );
+
+testKnownBug(
+  "reads at the next gateway after a proxy's 404 in JSON",
+  {
+    name: "typescript-stays-on-proxy-json-404",
+    correctResult: "free",
+    knownWrongResult: "HTTP status 404",
+  },
+  () =>
+    createClient(
+      () => Response.json({ status: 404, error: "Not Found" }, { status: 404 }),
+      SNAPSHOT,
+    )
+      .getSnapshot(["drill"])
+      .then(
+        (snapshot) => snapshot.get("drill")?.value,
+        (error) => error.message,
+      ),
+);
