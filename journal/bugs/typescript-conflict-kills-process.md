@@ -12,7 +12,7 @@
 
 **Test.** `client.test.ts`
 
-**Failed attempt.** That alone missed the promise of an async helper around a read, as a second model-run test showed. A stale execution now gets its reads oldest first,
-and none after its function has ended. Never settling a stale read was rejected, because the function's `finally` blocks would not run.
+**Failed attempt.** That alone missed the promise of an async helper around a read, as a second model-run test showed. A stale execution now gets its reads oldest first.
+Withholding them after the function had ended [caused a hang](typescript-stale-read-never-settles.md), and was undone.
 
-**Left.** A function that awaits other work before such a helper's promise has to handle that promise itself, as with any other rejection. `stale-read.test.ts` is expected to fail.
+**Left.** A function that awaits other work before such a helper's promise, or that ends at an earlier helper's rejection, has to handle that promise itself, as with any other rejection. `stale-read.test.ts` is expected to fail.

@@ -188,8 +188,8 @@ export class Execution implements Transaction {
    * Delivers the newest read first, and an older one only once the function waits again. A read
    * that it never awaits is therefore still pending when it returns after a later one.
    *
-   * A stale execution gets its reads oldest first, and none after its function has ended, because a
-   * rejection that nothing awaits yet ends a Node.js process.
+   * A stale execution gets its reads oldest first, because a rejection that nothing awaits yet
+   * ends a Node.js process.
    */
   async #deliverReads(): Promise<void> {
     if (this.#isDelivering) {
@@ -198,9 +198,6 @@ export class Execution implements Transaction {
     this.#isDelivering = true;
     for (let read = this.#pendingReads.at(-1); read; read = this.#pendingReads.at(-1)) {
       await read.settlement;
-      if (this.#isStale && this.#phase !== "running") {
-        break;
-      }
       if (read === this.#pendingReads.at(-1)) {
         (this.#isStale ? this.#pendingReads.shift() : this.#pendingReads.pop())?.deliver();
         if (this.#pendingReads.length > 0) {

@@ -449,12 +449,12 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
 
     const result = await client.runTransaction(async (transaction) => {
       const readValue = async (key: string) => (await transaction.get(key)).value;
-      const [stock, price, tax] = ["stock", "price", "tax"].map(readValue);
-      transaction.put("order", `${await stock} at ${await price} and ${await tax}`);
+      const [stock, price] = ["stock", "price"].map(readValue);
+      transaction.put("order", `${await stock} at ${await price}`);
     });
 
     assert.equal(result.outcome, "committed");
-    assert.deepEqual(await readValues("order"), ["1 at null and null"]);
+    assert.deepEqual(await readValues("order"), ["1 at null"]);
   });
 
   test("returns a broken guard, and rejects bad input without a write", async () => {

@@ -1,6 +1,9 @@
 // An unhandled rejection ends its process, so the function runs in a child.
 
+import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { QuorateClient } from "../src/index.js";
 import { testKnownBug } from "./known-bug.js";
 
@@ -43,38 +46,38 @@ testKnownBug(
   },
 );
 
-testKnownBug(
-  "settles every read of a stale execution",
-  { name: "typescript-stale-read-never-settles", correctResult: 0, knownWrongResult: 1 },
-  async () => {
-    let snapshotCount = 0;
-    let pendingCount = 0;
-    const client = new QuorateClient({
-      url: "http://127.0.0.1:1",
-      fetch: async (url) => {
-        const keys = new URL(String(url)).searchParams.getAll("key");
-        if (keys.length === 0) {
-          return Response.json({
-            id: "01b8dac5-db81-76c5-86a8-e168039fd12a",
-            outcome: "committed",
-          });
-        }
-        const version = Math.min(++snapshotCount, 2);
-        return Response.json({ records: keys.map((key) => ({ key, version, value: "1" })) });
-      },
-    });
+test("settles every read of a stale execution", async () => {
+  let snapshotCount = 0;
+  let pendingCount = 0;
+  const client = new QuorateClient({
+    url: "http://127.0.0.1:1",
+    fetch: async (url) => {
+      const keys = new URL(String(url)).searchParams.getAll("key");
+      if (keys.length === 0) {
+        return Response.json({
+          id: "01b8dac5-db81-76c5-86a8-e168039fd12a",
+          outcome: "committed",
+        });
+      }
+      const version = Math.min(++snapshotCount, 2);
+      return Response.json({ records: keys.map((key) => ({ key, version, value: "1" })) });
+    },
+  });
 
-    await client.runTransaction(async (transaction) => {
-      await transaction.get("a");
-      await Promise.all(
-        ["b", "c"].map((key) => {
-          pendingCount++;
-          return transaction.get(key).finally(() => pendingCount--);
-        }),
-      );
-      transaction.put("a", "2");
-    });
+  await client.runTransaction(async (transaction) => {
+    await transaction.get("a");
+    await Promise.all(
+      ["b", "c"].map((key) => {
+        pendingCount++;
+        return transaction.get(key).finally(() => pendingCount--);
+      }),
+    );
+    transaction.put("a", "2");
+  });
 
-    return pendingCount;
-  },
-);
+  // The remaining read is delivered in a later task.
+  for (let index = 0; index < 100 && pendingCount > 0; index++) {
+    await setTimeout(1);
+  }
+  assert.equal(pendingCount, 0);
+});
