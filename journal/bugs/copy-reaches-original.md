@@ -17,13 +17,11 @@ An independent, model-run test found two mistakes in that rule:
 
 - `copy-with-equal-inode-joins-original`. XFS gives a path the same inode number on each new volume, so a copy passed as restored in its own directory. The store and the confirmation
   now also hold the directory's birth time.
-- `restored-node-behind-nat-stays-out`. The recorded address was the learned public one, so a directory that was restored at its own local address waited. The store now also records the
-  local address with a hash of the machine, since containers on different hosts often have the same one.
+- `restored-node-behind-nat-stays-out`. The recorded address was the learned public one, so a directory that was restored at its own local address waited. That is [still open](replaced-disk-behind-nat-stays-out.md).
 
 **Cost.** A node that is copied to a new address needs that command or an empty directory, and counts as lost until then. A store that is damaged or restored in its own directory
 needs none, because devices change their addresses daily.
 
-**What remains.** A copy at its original's address replaces it. An equal inode number hides a copy that has no birth times, or that has not run since its upgrade, and so does an equal local address
-in a container that can read no serial number. A clone of a whole volume is [not recognized as a copy](cloned-volume.md), and a store of release 0.1.0 has no address.
+**What remains.** A copy at its original's address replaces it. An equal inode number hides a copy that has no birth times, or that has not run since its upgrade. A clone of a whole volume is [not recognized as a copy](cloned-volume.md), and a store of release 0.1.0 has no address.
 
 **Tests.** `CloneGuardTest`.

@@ -1,11 +1,14 @@
-# A node behind a NAT stays out after a restore onto a new disk
+# A node behind a NAT stays out after a restore into another directory
 
-**Open.** Found by an independent, model-run test.
+**Open.** Found by independent, model-run tests, first as `restored-node-behind-nat-stays-out`. Commit e081b48a did not have it.
 
-**How it showed.** A backup is restored onto a new volume, at the same host, path and addresses, behind a NAT. The node stays out as a copy of its own address until an operator confirms it.
+**How it showed.** A backup replaces the data directory, on the same or a new volume, at the same host, path and addresses. The node is behind a NAT without hairpinning.
+It stays out as a copy of its own address until an operator confirms it, as its log says.
 
-**Cause.** `StoreLocation.computeMachineHash` includes the serial number of the data directory's disk.
+**Cause.** The store has recorded the public address that the node had learned, and a start knows only the local one.
 
-**Fix to try.** The same as for [a copy in a second container](copy-in-second-container-joins-original.md).
+**An attempt that failed.** Accepting the recorded local address let [a copy in a second container](copy-in-second-container-joins-original.md) join. The two look alike at the start.
 
-**Test.** None. It was shown with loop devices and address translation, and no in-process test was tried.
+**Fix to try.** Ask a peer for the public address first, and join if it is the recorded one.
+
+**Test.** None. It needs address translation, which tells the two cases apart.

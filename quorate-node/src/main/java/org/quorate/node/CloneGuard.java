@@ -1,7 +1,6 @@
 package org.quorate.node;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.security.SecureRandom;
 import java.util.List;
@@ -35,44 +34,29 @@ final class CloneGuard {
   /** The address at which this store last took part in the network. */
   static final ByteString ADDRESS_KEY = NodeStore.createMetadataKey("address");
 
-  /** The {@link #localAddressHash} of the last start that took part in the network. */
-  private static final ByteString LOCAL_ADDRESS_KEY = NodeStore.createMetadataKey("local-address");
-
   /** Nonzero from the first start of a copy until the copy has joined the network. */
   private static final ByteString COPY_KEY = NodeStore.createMetadataKey("unchecked-copy");
 
   /** The value of {@link #COPY_KEY} for a copy that no operator has confirmed. */
   private static final long UNCONFIRMED = 1;
 
-  /**
-   * Its value for a confirmed copy, and for a store that was restored or damaged on its machine.
-   */
+  /** Its value for a confirmed copy, and for a store that was restored or damaged in place. */
   private static final long JOINS_UNLESS_ORIGINAL_ANSWERS = 2;
 
   private final Scheduler scheduler;
   private final NodeStore store;
-
-  /**
-   * A hash of the machine and of the address that the node starts with. Behind a NAT it learns
-   * another address later, and other machines may have the same local one.
-   */
-  private final long localAddressHash;
-
   private @Nullable String warning;
   private ByteString recordedAddress;
   private boolean hasJoined;
 
   /** Marks {@code opened} as a copy unless it is authentic, which it is from its second start. */
-  CloneGuard(Scheduler scheduler, OpenedStore opened, Peer configured, long machineHash) {
-    localAddressHash =
-        machineHash ^ Hashing.sha256().hashBytes(configured.encode().toByteArray()).asLong();
+  CloneGuard(Scheduler scheduler, OpenedStore opened) {
     this.scheduler = scheduler;
     store = new NodeStore(opened.getStorage(), () -> 0);
     recordedAddress = store.getMessage(ADDRESS_KEY, PeerInfo.parser()).getPeer();
     if (!opened.isAuthentic()) {
       boolean needsConfirmation =
           !opened.isConfirmed()
-              && store.getNumber(LOCAL_ADDRESS_KEY) != localAddressHash
               && (opened.isInAnotherDirectory() || store.getNumber(COPY_KEY) == UNCONFIRMED);
       store.putNumber(COPY_KEY, needsConfirmation ? UNCONFIRMED : JOINS_UNLESS_ORIGINAL_ANSWERS);
     }
@@ -139,7 +123,6 @@ final class CloneGuard {
   private void startMachine(NodeStateMachine machine) {
     hasJoined = true;
     store.delete(COPY_KEY);
-    store.putNumber(LOCAL_ADDRESS_KEY, localAddressHash);
     recordAddress(machine.getSelf());
     machine.start();
   }

@@ -98,9 +98,7 @@ final class NodeIncarnation {
         new Environment(runtime.getLoop(), endpoint, new SecureRandom(), runtime.getCounters());
     long location = StoreLocation.computeHash(config.dataDirectory);
     long serialHash = StoreLocation.hashSerialNumbers(config.dataDirectory, Paths.get("/sys"));
-    long machineHash = StoreLocation.computeMachineHash(serialHash);
-    cloneGuard =
-        runtime.callOnLoop(() -> new CloneGuard(runtime.getLoop(), store, peer, machineHash));
+    cloneGuard = runtime.callOnLoop(() -> new CloneGuard(runtime.getLoop(), store));
     stateMachine =
         runtime.callOnLoop(
             () -> {

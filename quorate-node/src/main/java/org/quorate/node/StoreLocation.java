@@ -29,22 +29,13 @@ final class StoreLocation {
   /** Linux's NET_ADDR_PERM, which the interface of a virtual machine has too. */
   private static final String PERMANENT_TYPE = "0";
 
-  private static final Path NETWORK_DEVICES = Paths.get("/sys/class/net");
-
   private StoreLocation() {}
-
-  /** Like {@link #computeHash}, but of the machine alone, and with its {@code serialHash}. */
-  static long computeMachineHash(long serialHash) {
-    return Hashing.sha256()
-        .hashString(serialHash + " " + listHardwareAddresses(NETWORK_DEVICES), UTF_8)
-        .asLong();
-  }
 
   /** Returns a hash of the location of {@code dataDirectory}, which is never 0. */
   static long computeHash(Path dataDirectory) throws IOException {
     Object fileKey = Files.readAttributes(dataDirectory, BasicFileAttributes.class).fileKey();
     return Hashing.sha256()
-            .hashString(fileKey + " " + listHardwareAddresses(NETWORK_DEVICES), UTF_8)
+            .hashString(fileKey + " " + listHardwareAddresses(Paths.get("/sys/class/net")), UTF_8)
             .asLong()
         | 1;
   }

@@ -90,9 +90,9 @@ class CloneGuardTest {
     assertThat(joinsNetwork("original")).isTrue();
   }
 
-  /** The store has the public address that a node behind a NAT learns, which does not answer. */
+  /** Containers can share a local address. The store has the public one, which does not answer. */
   @Test
-  void restoredDirectoryJoinsFromItsLocalAddressBehindNat() throws Exception {
+  void copyAtLocalAddressOfOriginalStaysOutBehindNat() throws Exception {
     Peer local = startNode("original").getPeer();
     nodes.get(nodes.size() - 1).close();
     Peer learned = new Peer(local.publicKey(), new InetSocketAddress("127.0.0.1", 1));
@@ -105,9 +105,9 @@ class CloneGuardTest {
           () -> store.getStorage().put(CloneGuard.ADDRESS_KEY, value),
           QuorateNode.COMMIT_TIMEOUT);
     }
-    TestFiles.copyDirectory(root.resolve("original"), root.resolve("restored"));
+    TestFiles.copyDirectory(root.resolve("original"), root.resolve("second"));
 
-    assertThat(joinsNetwork("restored")).isTrue();
+    assertThat(joinsNetwork("second")).isFalse();
   }
 
   private void confirmCopy() throws IOException {
