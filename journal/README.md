@@ -36,6 +36,8 @@ Each file records one design decision: the problem, every option with its number
 - [Capacity at release 0.3.0](release-capacity.md)
 - [The store's CPU time and disk writes](store-cost.md)
 - [Validation in place of the lock check](validation.md)
+- [Every write is a condition of the proposal](conditional-writes.md)
+- [Which execution a result describes](execution-results.md)
 
 ## Owners, restarts and recovery
 
@@ -49,6 +51,10 @@ Each file records one design decision: the problem, every option with its number
 - [Faults that take a quarter of an aged network](regional-faults.md)
 - [Choosing between two chains](conflicts.md)
 - [Restoring an export with its credentials](restore.md)
+- [Counting machines](counting-machines.md)
+- [A prefix chooses no chain](prefix-chooses-no-chain.md)
+- [Telling a restore in place from a chown](restored-files.md)
+- [A revival commits a minority's accept only with evidence](revived-accepts.md)
 
 ## Network and storage
 
@@ -84,6 +90,7 @@ Each file records one design decision: the problem, every option with its number
 - [What real machines showed after the rewrite](real-machines.md)
 - [Scale: from 100 to 40,000 nodes](scale.md)
 - [Tails: repair time, large values and cold clients](tails.md)
+- [Release 0.3.0 on real machines](release-machines.md)
 
 ## Interfaces and access
 

@@ -76,3 +76,9 @@ the mutation of the quorum size, which edited only one of two counting methods; 
 
 The scenarios found no safety bug in the core. The prefetch scenario reproduces the one that the
 model found: with its fix reverted, a committed attempt is announced as abandoned.
+
+## Mutants that survived by timing
+
+A full run once ended with 672 of 673 killed. Faster lock breaks had changed the order of two messages in `revivalThatLosesRivalStillAbandonsOrphan`, which the test now forces.
+Further changes of messages let five more survive. One got a unit test, one an assertion on the lock itself, two a rule that drops the new message, and one moved from random runs to a scripted test.
+A mutation whose test does not force its order will survive some unrelated change, so only a full run shows that all are killed. An earlier run that failed after 243 s left no log, and is unexplained.
