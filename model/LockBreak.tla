@@ -5,7 +5,8 @@
 EXTENDS Epochs
 
 CONSTANTS Ballots,  \* of the break register
-          Mode,     \* T's change: "written" in the proposal, "voted", or a "shared" update
+          Mode,     \* T's change: "voted" for any version-checked write, a "shared" update, or
+                    \* "written" in a stored proposal of an earlier release
           Event     \* what creates epoch 2: "handoff", "revival" or "fork";
                     \* with "resumption", co-owners merge each other's rows instead
 
@@ -42,7 +43,7 @@ Init ==
 
 IsFork(r) == r[1] = 2 /\ Event = "fork"
 IsRevived(r) == r[1] = 2 /\ Event = "revival"
-IsCommitted == (hasAccepts /\ HasQuorum(votes)) \/ register \in {"irrevocable", "overturned"}
+IsCommitted == (hasAccepts /\ (Mode = "written" => HasQuorum(votes))) \/ register \in {"irrevocable", "overturned"}
 IsAbandoned == register \in {"abandon", "overturned"}
 IsBrokenAt(row, version) == row.chosen /\ row.accepted \in 0..version
 Excludes(row) == IsBrokenAt(row, IF Weakening = "BreakIgnoresVersion" THEN 2 ELSE 0)
@@ -160,7 +161,8 @@ HasExcludingBreak ==
 
 Decide ==
   /\ \/ register = "none" /\ register' = "abandon"
-     \/ register = "none" /\ (Mode = "written" \/ HasQuorum(votes)) /\ register' = "commit"
+     \/ /\ register = "none" /\ register' = "commit"
+        /\ Mode = "written" \/ HasQuorum(votes) \/ Weakening = "AcceptBeforeVotes"
      \/ /\ register = "commit"
         /\ Mode = "written" /\ HasExcludingBreak
         /\ register' = IF Weakening = "RecoveryIgnoresBreak" THEN "irrevocable" ELSE "abandon"

@@ -45,8 +45,8 @@ Init ==
 Chosen == {a \in Attempts : attempts[a].phase = "chosen"}
 Abandoned == {a \in Attempts : attempts[a].phase = "abandoned"}
 
-(* The proof of a commit includes a quorum of acknowledgements. *)
-Committed == {a \in Chosen : HasQuorum(attempts[a].stored) \/ Weakening = "ProofOmitsAcknowledgements"}
+(* A quorum of accepts is the whole proof of a commit. *)
+Committed == Chosen
 
 GetTimestamp(value) == Max({0} \cup {attempts[a].timestamp : a \in value})
 
@@ -105,8 +105,10 @@ Acknowledge(a, r) ==
   /\ attempts' = [attempts EXCEPT ![a].stored = AddReply(@, r)]
   /\ UNCHANGED <<serving, reader>>
 
+(* No decision owner accepts COMMIT before a quorum has acknowledged the write. *)
 Choose(a) ==
   /\ attempts[a].phase = "proposed"
+  /\ HasQuorum(attempts[a].stored) \/ Weakening = "AcceptBeforeAcknowledgements"
   /\ attempts' = [attempts EXCEPT ![a].phase = "chosen"]
   /\ UNCHANGED <<rows, serving, reader>>
 

@@ -1,6 +1,7 @@
 ------------------------------ MODULE Revival ------------------------------
 (* One key of a shard that loses its majority and is revived, and one attempt *)
-(* in flight on that key, whose decision record is in another shard.          *)
+(* in flight on that key, whose decision record is in another shard. Only a   *)
+(* stored proposal of an earlier release is accepted before its delivery.     *)
 EXTENDS Integers, FiniteSets, TLC
 
 CONSTANTS Owners,          \* the decision owners
