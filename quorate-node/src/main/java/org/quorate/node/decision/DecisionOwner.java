@@ -354,6 +354,10 @@ public final class DecisionOwner {
     }
     ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
     for (KeyChange write : proposal.getWritesList()) {
+      checkArgument(
+          write.getKey().equals(receiptKey) || Ballots.isRecovery(request.getBallot()),
+          "a proposal at the coordinator's ballot %s may write only its own receipt",
+          request.getBallot());
       Change.Replace replace = write.getChange().getReplace();
       BrokenLocks.checkList(write.getChange());
       checkArgument(

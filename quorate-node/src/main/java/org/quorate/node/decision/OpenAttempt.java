@@ -32,6 +32,7 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.KeyChange;
@@ -52,8 +53,7 @@ import org.quorate.protocol.wire.Votes;
  *   |        the timer expires, or the coordinator gives up: promise the first recovery ballot
  * SUSPECTED  all owners' empty promises prove ABANDON to anyone who counts them
  *   |        the learner has a quorum of empty promises, or this owner's rank is due
- * RECOVERING a {@link Recovery} runs, for a COMMIT with a {@link WriteDelivery}; if the recovery
- *            is rejected, the state is SUSPECTED again
+ * RECOVERING a {@link Recovery} runs; if it is rejected, the state is SUSPECTED again
  * </pre>
  */
 final class OpenAttempt implements Recovery.Listener {
@@ -65,9 +65,6 @@ final class OpenAttempt implements Recovery.Listener {
 
   private static final int MAX_VOTER_COUNT = 2 * Shards.OWNER_COUNT * Records.MAX_KEY_COUNT;
   private static final long MAX_RANK_DELAY_MILLIS = 500;
-
-  /** A co-owner may never get a renunciation that this owner has. */
-  private static final int MAX_INTERRUPTION_COUNT = 2;
 
   private final OwnerContext context;
   private final PeerContext peer;
@@ -82,7 +79,6 @@ final class OpenAttempt implements Recovery.Listener {
   private final Subscribers subscribers;
   private final ConditionVotes conditionVotes = new ConditionVotes();
   private final RefusedWriteCheck refusals;
-  private final AcceptRecipients acceptRecipients = new AcceptRecipients();
 
   /** The record owners that expect the outcome from this node, and their keys. */
   private final Map<Peer, Set<ByteString>> keysByVoter = new LinkedHashMap<>();
@@ -108,7 +104,6 @@ final class OpenAttempt implements Recovery.Listener {
   private @Nullable AttemptOutcome attemptedCommit;
 
   private boolean isDelivered;
-  private int interruptionCount;
 
   /** The request with a proposal that has conditions, or null. */
   private @Nullable Message conditionalRequest;
@@ -135,8 +130,7 @@ final class OpenAttempt implements Recovery.Listener {
     this.attemptId = attemptId;
     this.receiptKey = receiptKey;
     this.position = context.rows().getPosition(receiptKey);
-    this.proof =
-        new OutcomeProof(transactionId, attemptId, peer.routes().getLayout(), peer::admitVoter);
+    this.proof = new OutcomeProof(transactionId, peer::admitVoter);
     this.subscribers = new Subscribers(peer);
     // The holders of an unconfirmed attempt's locks ask the current owners.
     this.refusals =
@@ -216,10 +210,6 @@ final class OpenAttempt implements Recovery.Listener {
           votes.getOfferedTimestamp() != 0
               && peer.admitVoter(peer.routes().computePosition(vote.getKey()), vote.getVoter())
               && conditionVotes.addVote(vote, votes.getOfferedTimestamp());
-      proof.addVote(vote);
-      if (vote.getRefusesWrite()) {
-        refusals.addRefusal(sender);
-      }
     }
     if (coordinator == null) {
       handleActivity(votes.getRecoveryDelayMillis());
@@ -227,13 +217,10 @@ final class OpenAttempt implements Recovery.Listener {
     if (hasNewQuorum) {
       acceptIfConditionsMet();
     }
-    evaluateProof();
   }
 
   void handleRegisterCopy(RegisterReply reply) {
-    if (!OutcomeProof.isRevocableAccept(reply) || !mayHavePromised(reply.getVoter().getEpoch())) {
-      proof.addRegisterReply(reply);
-    }
+    proof.addRegisterReply(reply);
     if (reply.getKind() == RegisterReply.Kind.ACCEPTED
         && reply.getBallot() == Ballots.FIRST_PROPOSAL) {
       hasSeenAccept = true;
@@ -244,18 +231,9 @@ final class OpenAttempt implements Recovery.Listener {
     evaluateProof();
   }
 
-  /** This owner's promise in {@code epoch} renounces its proof, also after a loss of memory. */
-  private boolean mayHavePromised(long epoch) {
-    Replica replica = context.replicas().findVotingReplica(receiptKey, position);
-    return replica == null
-        || replica.getId().getEpoch() > epoch
-        || Ballots.isRecovery(context.rows().getRow(receiptKey).getPromisedBallot(attemptId));
-  }
-
   void addSubscriber(Peer sender, Message message) {
     OutcomeRequest request = message.getOutcomeRequest();
     subscribers.addSubscriber(sender, message.getRequestId(), request);
-    acceptRecipients.addSubscriber(sender, message.getRequestId(), request);
     // Only coordinators ask for evidence.
     isAwaited |= request.getIsAwaited() || request.hasEvidenceCopyCount();
     expediteIfAwaited();
@@ -335,28 +313,10 @@ final class OpenAttempt implements Recovery.Listener {
         || context.findOutcome(replica, row, attemptId) != null) {
       return;
     }
-    RegisterReply reply = computeReply(replica, row, ballot, proposal);
-    hasAccepted |= reply.getKind() == RegisterReply.Kind.ACCEPTED;
-    context.store().sync(() -> publishReply(replica, proposal, reply, onReply));
-  }
-
-  private RegisterReply computeReply(
-      Replica replica, LiveRow row, long ballot, @Nullable Proposal proposal) {
-    boolean isFirstAccept = !row.getRegister(attemptId).hasAccepted();
     RegisterReply reply =
         owner.getAcceptor().updateRegister(replica, row, attemptId, ballot, proposal);
-    if (proposal != null && isFirstAccept && OutcomeProof.isRevocableAccept(reply)) {
-      acceptRecipients.addFirstAccept(proposal, position);
-    }
-    if (!Ballots.isRecovery(ballot) || reply.getKind() != RegisterReply.Kind.PROMISED) {
-      return reply;
-    }
-    proof.renounceProof();
-    subscribers.dropRevocableAccept();
-    acceptRecipients.addPromise();
-    return proof.isRenounced()
-        ? acceptRecipients.completePromise(replica, reply)
-        : reply.toBuilder().setProvingOwners(AcceptRecipients.ALL_OWNERS).build();
+    hasAccepted |= reply.getKind() == RegisterReply.Kind.ACCEPTED;
+    context.store().sync(() -> publishReply(replica, proposal, reply, onReply));
   }
 
   private void publishReply(
@@ -366,8 +326,8 @@ final class OpenAttempt implements Recovery.Listener {
       Consumer<Message> onReply) {
     Message message = Message.newBuilder().setRegisterReply(reply).build();
     onReply.accept(message);
-    if (!OutcomeProof.isEvidence(reply)
-        || (OutcomeProof.isRevocableAccept(reply) && acceptRecipients.hasPromised())) {
+    // A recovery that has delivered writes may have to withhold its COMMIT; see RefusedWriteCheck.
+    if (!OutcomeProof.isEvidence(reply) || (proposal != null && proposal.getWritesCount() > 1)) {
       return;
     }
     subscribers.publishEvidence(message);
@@ -380,7 +340,6 @@ final class OpenAttempt implements Recovery.Listener {
       Set<Peer> copyRecipients =
           selectCopyRecipients(
               replica, proposal == null ? ImmutableList.of() : proposal.getBackupsList());
-      acceptRecipients.addCopyRecipients(copyRecipients);
       copyRecipients.forEach(
           recipient -> peer.send(recipient, Message.newBuilder().setRegisterCopy(reply)));
     }
@@ -482,10 +441,6 @@ final class OpenAttempt implements Recovery.Listener {
     state = State.RECOVERING;
     isAnnouncementPending = true;
     restartTimer();
-    submitRecovery();
-  }
-
-  private void submitRecovery() {
     recovery = owner.submitRecovery(receiptKey, this::runRecovery);
     expediteIfAwaited();
   }
@@ -506,8 +461,7 @@ final class OpenAttempt implements Recovery.Listener {
 
   /** Frees the recovery's part of the window, because a record shard may have no quorum. */
   @Override
-  public void deliverWrites(
-      Recovery ballot, AttemptOutcome commit, List<KeyChange> writes, boolean isRenounced) {
+  public void deliverWrites(Recovery ballot, AttemptOutcome commit, List<KeyChange> writes) {
     if (commit.equals(attemptedCommit)) {
       ballot.resumeAfterDelivery(isDelivered);
       return;
@@ -515,30 +469,13 @@ final class OpenAttempt implements Recovery.Listener {
     recovery.cancel();
     WriteDelivery delivery =
         new WriteDelivery(
-            peer,
-            commit,
-            isRenounced,
-            this::needsNewBallot,
-            refusals,
-            result -> finishDelivery(ballot, commit, result));
+            peer, commit, refusals, hasDelivered -> finishDelivery(ballot, commit, hasDelivered));
     recovery = owner.submitWrites(receiptKey, delivery, writes);
   }
 
-  private boolean needsNewBallot() {
-    Replica replica = context.replicas().findVotingReplica(receiptKey, position);
-    return replica != null
-        && interruptionCount < MAX_INTERRUPTION_COUNT
-        && acceptRecipients.isRenouncedByOthers(replica);
-  }
-
-  private void finishDelivery(Recovery ballot, AttemptOutcome commit, WriteDelivery.Result result) {
-    if (result == WriteDelivery.Result.INTERRUPTED) {
-      interruptionCount++;
-      submitRecovery();
-      return;
-    }
+  private void finishDelivery(Recovery ballot, AttemptOutcome commit, boolean hasDelivered) {
     attemptedCommit = commit;
-    isDelivered = result == WriteDelivery.Result.DELIVERED;
+    isDelivered = hasDelivered;
     // A second wait in the window would let the next owner's ballot overtake this one.
     recovery = ballot::close;
     ballot.resumeAfterDelivery(isDelivered);
@@ -629,10 +566,13 @@ final class OpenAttempt implements Recovery.Listener {
 
   /** An owner that has missed the attempt fetches its commit. That is not worth a route lookup. */
   private void addKnownOwners(Proposal proposal) {
-    for (KeyChange write : proposal.getWritesList()) {
-      ShardRoute route = peer.routes().findRoute(context.rows().getPosition(write.getKey()));
+    for (ByteString key :
+        Iterables.concat(
+            Lists.transform(proposal.getWritesList(), KeyChange::getKey),
+            Proposals.removeConditions(proposal).getConditionKeysList())) {
+      ShardRoute route = peer.routes().findRoute(context.rows().getPosition(key));
       if (route != null) {
-        route.owners().forEach(other -> addVoter(other, write.getKey()));
+        route.owners().forEach(other -> addVoter(other, key));
       }
     }
   }

@@ -28,8 +28,8 @@ import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
 
 /**
- * One try to settle an attempt without its coordinator: Paxos on its register. The writes of an
- * adopted COMMIT are delivered between the two phases. See model/Renunciation.tla.
+ * One try to settle an attempt without its coordinator: Paxos on its register. A COMMIT that an
+ * earlier release has stored may carry writes, which are delivered between the two phases.
  *
  * <p>Invariant: a recovery proposes only values that no later ballot replaces: ABANDON, or a COMMIT
  * whose writes it has delivered, which it marks as irrevocable.
@@ -37,13 +37,8 @@ import org.quorate.protocol.wire.RegisterRequest;
 final class Recovery {
   /** Receives the end of each phase. */
   interface Listener extends RegisterCall.Listener {
-    /**
-     * Phase 1 has adopted {@code commit}. {@link #resumeAfterDelivery} continues the ballot.
-     *
-     * @param isRenounced whether the promises show that nobody can prove it
-     */
-    void deliverWrites(
-        Recovery ballot, AttemptOutcome commit, List<KeyChange> writes, boolean isRenounced);
+    /** Phase 1 has adopted {@code commit}. {@link #resumeAfterDelivery} continues the ballot. */
+    void deliverWrites(Recovery ballot, AttemptOutcome commit, List<KeyChange> writes);
 
     /** Phase 2 has chosen {@code outcome}. */
     void handleChosenOutcome(AttemptOutcome outcome);
@@ -106,12 +101,11 @@ final class Recovery {
         && Epochs.getGeneration(adopted.getAcceptedEpoch())
             < Epochs.getGeneration(proposal.getPromiseEpoch())) {
       checkLostCommit(
-          promises,
           adopted.getAcceptedEpoch() < promises.get(0).getMinorityRevivalEpoch()
               || !Records.commitsTransaction(adopted.getAccepted())
               || (adopted.hasAcceptors() && !Acceptors.isQuorum(adopted.getAcceptors())));
     } else {
-      deliverAndPropose(promises);
+      deliverAndPropose();
     }
   }
 
@@ -121,7 +115,7 @@ final class Recovery {
    * @param isMinorityAccept whether lost or restored owners could have chosen ABANDON. The ID may
    *     then have been refused, so the attempt commits only if an owner shows that it has.
    */
-  private void checkLostCommit(List<RegisterReply> promises, boolean isMinorityAccept) {
+  private void checkLostCommit(boolean isMinorityAccept) {
     Set<ByteString> keys = new LinkedHashSet<>(proposal.getConditionKeysList());
     listRecordWrites().forEach(write -> keys.add(write.getKey()));
     keys.remove(Keys.getReceiptKey(transactionId));
@@ -137,7 +131,7 @@ final class Recovery {
             proposal.setDecision(Records.ABANDON).clearWrites();
             proposal.clearConditionKeys().addAllConditionKeys(keys);
           }
-          deliverAndPropose(promises);
+          deliverAndPropose();
         };
     if (keys.isEmpty()) {
       onEvidence.accept(null);
@@ -153,12 +147,12 @@ final class Recovery {
             proposal.getWritesList(), write -> !Keys.isReceiptOf(write.getKey(), transactionId)));
   }
 
-  private void deliverAndPropose(List<RegisterReply> promises) {
+  private void deliverAndPropose() {
     List<KeyChange> writes = listRecordWrites();
     if (writes.isEmpty()) {
       sendProposal();
     } else {
-      listener.deliverWrites(this, createOutcome(), writes, AcceptRecipients.isRenounced(promises));
+      listener.deliverWrites(this, createOutcome(), writes);
     }
   }
 

@@ -13,9 +13,10 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RouteRequest;
 
 /**
- * Withholds the COMMIT of one attempt after an owner has refused one of its writes (R7). The
- * attempt has then reached two chains, and its decision shard may be a fork. The refusing owner is
- * asked for that shard's route, which either stops the fork or confirms the COMMIT.
+ * Withholds the COMMIT of one attempt after an owner has refused one of the writes that its stored
+ * proposal carries (R7). The attempt has then reached two chains, and its decision shard may be a
+ * fork. The refusing owner is asked for that shard's route, which either stops the fork or confirms
+ * the COMMIT.
  */
 final class RefusedWriteCheck {
   private static final long TIMEOUT_MILLIS = 5_000;
@@ -77,10 +78,8 @@ final class RefusedWriteCheck {
 
   /** Passes {@code outcome} on: at once, or for a COMMIT with a refused write after the lookup. */
   void submitOutcome(AttemptOutcome outcome) {
-    if (state == State.NO_REFUSAL || !Records.isCommit(outcome.getDecision())) {
+    if (state != State.PENDING || !Records.isCommit(outcome.getDecision())) {
       onOutcome.accept(outcome);
-    } else if (state == State.CONFIRMED) {
-      onOutcome.accept(outcome.toBuilder().setHasRefusedWrite(true).build());
     } else {
       withheld = outcome;
     }

@@ -13,7 +13,6 @@ import org.quorate.protocol.Acceptors;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
-import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.AcceptorSet;
 import org.quorate.protocol.wire.KeyChange;
@@ -95,8 +94,6 @@ public final class RegisterAcceptor {
         if (write.getKey().equals(row.getKey())) {
           // An accept is also the acknowledgement of the receipt's write.
           context.rows().getLockTable().acknowledgeReceipt(row, attemptId, write.getChange());
-        } else {
-          reply.addWriteIds(OutcomeProof.computeWriteId(attemptId, write.getKey()));
         }
       }
     }

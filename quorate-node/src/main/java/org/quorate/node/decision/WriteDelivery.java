@@ -2,12 +2,10 @@ package org.quorate.node.decision;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.protocol.Peer;
@@ -22,22 +20,10 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
 
 /**
- * Brings the writes of a recovered COMMIT to their quorums, and reports the result. Each record
- * shard has a job of its own, so a shard with no quorum fills only its own queue.
+ * Brings the writes that a stored proposal of an earlier release carries to their quorums. Each
+ * record shard has a job of its own, so a shard with no quorum fills only its own queue.
  */
 final class WriteDelivery {
-  enum Result {
-    /** Nothing is left to deliver. */
-    DELIVERED,
-    /** Nobody can prove the COMMIT, and a break or a silent shard keeps it from being delivered. */
-    ABANDONED,
-    /** A shard is silent, and the promises of a new ballot may show that the proof is renounced. */
-    INTERRUPTED
-  }
-
-  /** Exceeds the pause of a handoff, so that few attempts are abandoned without an outage. */
-  private static final long MIN_SILENCE_MILLIS = 1_500;
-
   /** Groups the keys whose route is unknown. */
   private static final long UNKNOWN_SHARD = -1;
 
@@ -45,28 +31,17 @@ final class WriteDelivery {
   private final AttemptOutcome outcome;
   private final RefusedWriteCheck refusals;
   private final Map<Long, Timer> jobsByShard = new LinkedHashMap<>();
-  private final Consumer<Result> callback;
-  private final boolean isRenounced;
-  private final BooleanSupplier needsNewBallot;
+  private final Consumer<Boolean> callback;
 
-  /**
-   * Creates a delivery.
-   *
-   * @param isRenounced whether nobody can prove the COMMIT, so that it need not wait for a shard
-   * @param needsNewBallot tells whether to interrupt any other delivery while a shard is silent
-   */
+  /** Creates a delivery whose {@code callback} gets false if a break excludes a write. */
   WriteDelivery(
       PeerContext context,
       AttemptOutcome outcome,
-      boolean isRenounced,
-      BooleanSupplier needsNewBallot,
       RefusedWriteCheck refusals,
-      Consumer<Result> callback) {
+      Consumer<Boolean> callback) {
     this.callback = callback;
     this.context = context;
     this.outcome = outcome;
-    this.isRenounced = isRenounced;
-    this.needsNewBallot = needsNewBallot;
     this.refusals = refusals;
   }
 
@@ -104,13 +79,13 @@ final class WriteDelivery {
   private void finishJob(long shard) {
     requireNonNull(jobsByShard.remove(shard)).cancel();
     if (jobsByShard.isEmpty()) {
-      finishDelivery(Result.DELIVERED);
+      finishDelivery(/* isDelivered= */ true);
     }
   }
 
-  private void finishDelivery(Result result) {
+  private void finishDelivery(boolean isDelivered) {
     close();
-    callback.accept(result);
+    callback.accept(isDelivered);
   }
 
   /** No retransmission can deliver an expired write, or a refused one, which belongs to a fork. */
@@ -171,28 +146,15 @@ final class WriteDelivery {
             && !isFinal(vote, requireNonNull(changes.get(vote.getKey())))
             && admitVoter(getTarget(vote.getKey()), vote.getVoter())) {
           context.countEvent("broken_commits_abandoned");
-          finishDelivery(Result.ABANDONED);
+          finishDelivery(/* isDelivered= */ false);
           return;
         }
       }
       if (reply.getOutcomeReply().hasDecision()) {
         // An owner's ABANDON may come from a fork, or from a member, so the register decides.
-        finishDelivery(Result.DELIVERED);
+        finishDelivery(/* isDelivered= */ true);
       } else if (isComplete()) {
         finishJob(shard);
-      }
-    }
-
-    @Override
-    protected void handleTimeout() {
-      if (Iterables.all(getTargets(), target -> target.getTally().hasQuorum(vote -> true))) {
-        return;
-      }
-      if (isRenounced && getSendCount() > 1 && getElapsedMillis() >= MIN_SILENCE_MILLIS) {
-        context.countEvent("renounced_commits_abandoned");
-        finishDelivery(Result.ABANDONED);
-      } else if (!isRenounced && needsNewBallot.getAsBoolean()) {
-        finishDelivery(Result.INTERRUPTED);
       }
     }
   }

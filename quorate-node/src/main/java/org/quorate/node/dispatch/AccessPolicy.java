@@ -27,6 +27,7 @@ import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.transaction.ForeignIds;
 import org.quorate.protocol.transaction.MemberRights;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Forbidden;
@@ -145,8 +146,8 @@ public final class AccessPolicy {
 
   private void checkMessage(Principal member, Message message) throws DeniedException {
     switch (message.getBodyCase()) {
-      // The delegate checks the rights of a request. Acknowledgements name no key or value.
-      case ROUTE_REQUEST, ADMISSION_REQUEST, ACKNOWLEDGEMENT_REQUEST -> {}
+      // The delegate checks the rights of a request.
+      case ROUTE_REQUEST, ADMISSION_REQUEST -> {}
       case DELEGATION_REQUEST ->
           checkOwnId(member, message.getDelegationRequest().getTransactionId());
       case DELEGATION_NOTICE ->
@@ -237,6 +238,7 @@ public final class AccessPolicy {
         member, request.getTransactionId(), request.getAttemptId(), request.getAttemptNonce());
     checkAllowed(request.getMemberTransactionId().isEmpty(), "only nodes act as delegates");
     for (LockRequest.Entry entry : request.getEntriesList()) {
+      checkAllowed(entry.getMode() != LockRequest.Mode.WRITE, "only nodes use the mode WRITE");
       if (entry.hasChange() || !Keys.isReceiptOf(entry.getKey(), request.getTransactionId())) {
         checkChange(member, entry.getKey(), entry.getChange());
       }
@@ -252,17 +254,21 @@ public final class AccessPolicy {
         !request.hasProposal() || proposal.getDecision().getCommitTimestamp() > 0,
         "a coordinator proposes only COMMIT");
     checkAllowed(proposal.getSerializedSize() <= MAX_PROPOSAL_BYTES, "the proposal is too large");
-    // Recovery delivers these writes with a node's authority.
     for (KeyChange write : proposal.getWritesList()) {
-      if (Keys.isReceiptOf(write.getKey(), request.getTransactionId())) {
-        Change.Replace replace = write.getChange().getReplace();
-        checkAllowed(
-            replace.hasValue()
-                && replace.getNewVersion() == 0
-                && replace.getValue().size() <= MAX_RECEIPT_BYTES,
-            "the receipt is malformed");
-      } else {
-        checkChange(member, write.getKey(), write.getChange());
+      Change.Replace replace = write.getChange().getReplace();
+      checkAllowed(
+          Keys.isReceiptOf(write.getKey(), request.getTransactionId()),
+          "a proposal may write only its own receipt");
+      checkAllowed(
+          replace.hasValue()
+              && replace.getNewVersion() == 0
+              && replace.getValue().size() <= MAX_RECEIPT_BYTES,
+          "the receipt is malformed");
+    }
+    // The learner and a revival contact the owners of these keys.
+    for (ByteString key : Proposals.removeConditions(proposal).getConditionKeysList()) {
+      if (!Keys.isReceiptOf(key, request.getTransactionId())) {
+        checkLockable(member, key);
       }
     }
   }

@@ -3,20 +3,16 @@ package org.quorate.node.owner;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
-import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.Progress;
-import org.quorate.protocol.wire.Vote;
 
 /** The peers that have asked this owner about one attempt. */
 public final class Subscribers {
@@ -65,13 +61,6 @@ public final class Subscribers {
     subscriptions.entries().forEach(entry -> sendEvidence(entry.getKey(), entry.getValue()));
   }
 
-  /** Keeps a revocable accept from further subscribers. */
-  public void dropRevocableAccept() {
-    if (evidence != null && OutcomeProof.isRevocableAccept(evidence.getRegisterReply())) {
-      evidence = null;
-    }
-  }
-
   /** Tells the readers that the attempt never commits below {@code timestamp}. */
   public void publishMinTimestamp(long timestamp) {
     if (timestamp > minTimestamp) {
@@ -107,29 +96,6 @@ public final class Subscribers {
                 < MAX_MEMBER_SUBSCRIPTION_COUNT);
   }
 
-  /**
-   * A proof needs only the positions and write IDs of the keys, whose text the subscriber may not
-   * read.
-   */
-  private Message.Builder hideKeys(Message message) {
-    Message.Builder hidden = message.toBuilder();
-    for (int index = 0; index < message.getVotes().getVotesCount(); index++) {
-      Vote vote = message.getVotes().getVotes(index);
-      ByteString key =
-          Keys.createHashedKey(context.routes().computePosition(vote.getKey()), ByteString.EMPTY);
-      hidden.setVotes(
-          hidden.getVotes().toBuilder()
-              .setVotes(
-                  index,
-                  vote.toBuilder()
-                      .setKey(key)
-                      .setWriteId(
-                          OutcomeProof.computeWriteId(
-                              message.getVotes().getAttemptId(), vote.getKey()))));
-    }
-    return hidden;
-  }
-
   private void sendMinTimestamp(Peer peer, Subscription subscription) {
     if (minTimestamp != 0 && subscription.followsProgress()) {
       context.send(
@@ -144,7 +110,7 @@ public final class Subscribers {
     if (evidence != null && subscription.evidenceCopyCount() > 0) {
       context.sendCopies(
           peer,
-          hideKeys(evidence).setRequestId(subscription.requestId()).build(),
+          evidence.toBuilder().setRequestId(subscription.requestId()).build(),
           subscription.evidenceCopyCount());
     }
   }

@@ -1,7 +1,5 @@
 package org.quorate.node.record;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -15,7 +13,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.owner.Subscribers;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ReplicaTable;
 import org.quorate.node.state.LiveRow;
@@ -23,17 +20,13 @@ import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
-import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.DurationHistogram;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.wire.AttemptOutcome;
-import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
-import org.quorate.protocol.wire.Vote;
-import org.quorate.protocol.wire.Votes;
 import org.quorate.protocol.wire.WaitNotice;
 import org.slf4j.LoggerFactory;
 
@@ -89,9 +82,6 @@ final class LockHolders {
       holder.coordinator = sender;
       chargedSenders.add(getAccount(sender));
     }
-    if (request.getPositionsCount() > 0) {
-      holder.positions = request.getPositionsList();
-    }
     for (LockRequest.Entry entry : request.getEntriesList()) {
       holder.subjectHash |= entry.getSubjectHash();
     }
@@ -142,12 +132,6 @@ final class LockHolders {
   boolean hasSubject(long attemptId, int subjectHash) {
     Holder holder = holdersByAttempt.get(attemptId);
     return holder != null && holder.subjectHash == subjectHash;
-  }
-
-  /** Returns the positions that {@code attemptId} has named in its lock requests. */
-  List<Long> getPositions(long attemptId) {
-    Holder holder = holdersByAttempt.get(attemptId);
-    return holder == null ? ImmutableList.of() : holder.positions;
   }
 
   /** Notes the timestamp of {@code request}, which a barrier may keep from its locks. */
@@ -208,39 +192,6 @@ final class LockHolders {
           .send(
               holder.coordinator,
               Message.newBuilder().setRequestId(attemptId).setWaitNotice(notice));
-    }
-  }
-
-  /** Subscribes a waiter to this owner's acknowledgements of one attempt's writes. */
-  void handleAcknowledgementRequest(Peer sender, Message message) {
-    OutcomeRequest request = message.getAcknowledgementRequest();
-    checkArgument(
-        Keys.isReceiptKey(Keys.getReceiptKey(request.getTransactionId())),
-        "invalid transaction ID length %s",
-        request.getTransactionId().size());
-    Decision decision = context.recentDecisions().get(request.getAttemptId());
-    Holder holder = holdersByAttempt.get(request.getAttemptId());
-    if (decision != null) {
-      AttemptOutcome outcome =
-          Records.createOutcome(request.getTransactionId(), request.getAttemptId(), decision);
-      context.peer().sendReply(sender, message, Message.newBuilder().setOutcomeReply(outcome));
-    } else if (holder != null) {
-      if (holder.subscribers == null) {
-        holder.subscribers = new Subscribers(context.peer());
-        holder.publishAcknowledgements();
-      }
-      holder.subscribers.addSubscriber(sender, message.getRequestId(), request);
-    }
-  }
-
-  /** Passes the acknowledgements among {@code votes}, which are durable, to the subscribers. */
-  void publishAcknowledgements(long attemptId, List<Vote> votes) {
-    Holder holder = holdersByAttempt.get(attemptId);
-    List<Vote> acknowledgements = new ArrayList<>(votes);
-    acknowledgements.removeIf(vote -> vote.getKind() != Vote.Kind.ACKNOWLEDGED);
-    if (holder != null && !acknowledgements.isEmpty()) {
-      holder.acknowledgements = acknowledgements;
-      holder.publishAcknowledgements();
     }
   }
 
@@ -325,17 +276,10 @@ final class LockHolders {
     private final List<ByteString> keys = new ArrayList<>(2);
     private final long startMillis = context.peer().getMonotonicMillis();
 
-    /** Null until the first subscription, which only a contended lock gets. */
-    private @Nullable Subscribers subscribers;
-
-    /** The latest durable acknowledgements. */
-    private List<Vote> acknowledgements = ImmutableList.of();
-
     private Timer timer = Timer.NONE;
     private Timer query = Timer.NONE;
     private @Nullable Peer coordinator;
     private ByteString learner = ByteString.EMPTY;
-    private List<Long> positions = ImmutableList.of();
     int subjectHash;
     private long startTimestamp = Long.MAX_VALUE;
     private long minCommitTimestamp;
@@ -347,15 +291,6 @@ final class LockHolders {
     Holder(ByteString transactionId, long attemptId) {
       this.transactionId = transactionId;
       this.attemptId = attemptId;
-    }
-
-    private void publishAcknowledgements() {
-      if (subscribers != null && !acknowledgements.isEmpty()) {
-        subscribers.publishEvidence(
-            Message.newBuilder()
-                .setVotes(Votes.newBuilder().setAttemptId(attemptId).addAllVotes(acknowledgements))
-                .build());
-      }
     }
 
     private void scheduleOverdue(long delayMillis) {

@@ -87,7 +87,6 @@ final class LockService {
                     request.getTimestamp(), request.getCommitTimestamp(), request.getReadBound())
                 < Records.TIMESTAMP_LIMIT
             && request.getEntriesCount() <= Records.MAX_KEY_COUNT
-            && request.getPositionsCount() <= Limits.MAX_RECORD_COUNT
             && request.getAppendKeyHashesCount() <= Limits.MAX_RECORD_COUNT
             && request.getUnorderedKeyHashesCount() <= Limits.MAX_RECORD_COUNT
             && Iterables.all(
@@ -242,7 +241,6 @@ final class LockService {
         coordinator,
         message,
         Message.newBuilder().setVotes(body.setNetworkTimeMillis(peer.clock().getMillis())));
-    holders.publishAcknowledgements(request.getAttemptId(), votes);
     Set<ByteString> recipients = listCopyRecipients(request);
     if (recipients.isEmpty()) {
       return;
@@ -263,12 +261,11 @@ final class LockService {
     }
   }
 
-  /** The learner counts the votes on WRITE entries, and the backups those on conditions. */
+  /** The backups count the votes on changes. The learner tells the voters the outcome. */
   private static Set<ByteString> listCopyRecipients(LockRequest request) {
     Set<ByteString> recipients = new LinkedHashSet<>();
     for (LockRequest.Entry entry : request.getEntriesList()) {
-      if (request.getAbortsTransaction()
-          || (entry.hasChange() && entry.getMode() != LockRequest.Mode.WRITE)) {
+      if (request.getAbortsTransaction() || entry.hasChange()) {
         recipients.addAll(request.getBackupsList());
       }
       if (entry.hasChange() && entry.getMode() != LockRequest.Mode.VOTE) {

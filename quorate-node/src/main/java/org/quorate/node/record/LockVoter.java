@@ -145,8 +145,6 @@ final class LockVoter {
     vote.setRefusesWrite(kind == Vote.Kind.LATE && entry.getMode() == LockRequest.Mode.WRITE);
     if (kind == Vote.Kind.ACKNOWLEDGED) {
       locks.acknowledgeWrite(row, request, entry);
-      vote.setMayLackBreak(
-          mayLackBreak(replica, row.getBreakRegister(request.getAttemptId()), entry));
     } else if (kind == Vote.Kind.GRANTED) {
       List<RecordLock> predecessors =
           listBlockingLocks(replica, row, request.getAttemptId(), entry);
@@ -243,7 +241,10 @@ final class LockVoter {
         : classifyVote(replica, row, request, entry, queue);
   }
 
-  /** COMMIT may be chosen already, and then only a break may keep its write from a quorum. */
+  /**
+   * An earlier release may have chosen COMMIT, and then only a break may keep its write from a
+   * quorum.
+   */
   private static Vote.Kind classifyWrite(
       Replica replica, LiveRow row, LockRequest request, LockRequest.Entry entry) {
     if (replica.isBelowDeleteWatermark(request.getTransactionId())) {
@@ -269,18 +270,6 @@ final class LockVoter {
     return !Keys.isReceiptKey(entry.getKey())
         && record.getVersion() == entry.getChange().getReplace().getExpectedVersion() + 1
         && record.getWriter() != attemptId;
-  }
-
-  /**
-   * R7: a revival or a resumption since the read lock of {@code entry} may have lost its break, and
-   * a fork may choose a break that was proposed before this chain kept the lock.
-   */
-  private static boolean mayLackBreak(
-      Replica replica, Register breakRegister, LockRequest.Entry entry) {
-    return entry.getMode() == LockRequest.Mode.WRITE
-        && (breakRegister.hasLockBreak()
-            || replica.getConfiguration().hasPendingRevival()
-            || entry.getLockOrigin().getBranch() != replica.getVoter().getBranch());
   }
 
   /** A read lock would serialize the updates of a busy record, or copy a large value twice. */
@@ -362,15 +351,12 @@ final class LockVoter {
     for (RecordLock lock : predecessors) {
 
       // Without the change, a coordinator waits for a later vote, in which that lock has ended.
+      boolean includesChange = byteCount <= Network.MAX_PART_BYTES;
       Vote.Predecessor predecessor =
-          byteCount > Network.MAX_PART_BYTES
-              ? Vote.Predecessor.newBuilder()
-                  .setLock(lock.encodeForWaiter(/* includesChange= */ false))
-                  .build()
-              : Vote.Predecessor.newBuilder()
-                  .setLock(lock.encodeForWaiter(/* includesChange= */ true))
-                  .addAllPositions(holders.getPositions(lock.getAttemptId()))
-                  .build();
+          Vote.Predecessor.newBuilder()
+              .setLock(lock.encodeForWaiter(includesChange))
+              .setProgressTimestamp(holders.getMinCommitTimestamp(lock))
+              .build();
       vote.addPredecessors(predecessor);
       byteCount += predecessor.getSerializedSize();
     }

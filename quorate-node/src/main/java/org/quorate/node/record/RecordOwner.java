@@ -105,7 +105,6 @@ public final class RecordOwner {
         .put(
             Message.BodyCase.BARRIER_REQUEST,
             (sender, message) -> barriers.handleRequest(sender, message.getBarrierRequest()))
-        .put(Message.BodyCase.ACKNOWLEDGEMENT_REQUEST, holders::handleAcknowledgementRequest)
         .put(
             Message.BodyCase.OUTCOME_ANNOUNCEMENT,
             (sender, message) -> applyOutcome(message.getOutcomeAnnouncement()))

@@ -132,12 +132,7 @@ public final class Attempt implements RegisterCall.Listener {
     this.owners = new AttemptOwners(context, receiptKey);
     this.requests = new AttemptRequests(context, plan, owners);
     this.validator = new ReadValidator(context, requests);
-    this.proof =
-        new OutcomeProof(
-            plan.transactionId(),
-            requests.getAttemptId(),
-            context.routes().getLayout(),
-            context::admitVoter);
+    this.proof = new OutcomeProof(plan.transactionId(), context::admitVoter);
     this.proposer = new Proposer(context, this, proof);
     this.progress = new ProgressSender(context, this);
     this.votedKeyBreaks = ImmutableMap.copyOf(plan.reportedBreaks());
@@ -160,11 +155,18 @@ public final class Attempt implements RegisterCall.Listener {
         requests.getAttemptId(),
         state,
         next);
+    boolean hadLocks = hasAllLocks();
     state = next;
     stateOperation.cancel();
-    if (next == AttemptState.COMMITTING) {
+    if (!hadLocks && hasAllLocks()) {
       listener.handleLocksGranted();
     }
+  }
+
+  /** Returns whether the attempt has proposed, and waits for no rival. */
+  private boolean hasAllLocks() {
+    return hasUnconditionalProposal()
+        || (state == AttemptState.PROPOSED && requireNonNull(writes).getWriteSet().isReadLocked());
   }
 
   // Step 0: the decision shard's quorum, and the queue of a contended key.
@@ -218,7 +220,7 @@ public final class Attempt implements RegisterCall.Listener {
     if (!hasReceiptLock) {
       newKeys.add(receiptKey);
       if (!plan.memberTransactionId().isEmpty()) {
-        // Under a read lock, the member's receipt is no condition of the proposal.
+        // Under a read lock, the write of the member's receipt waits for no rival.
         newKeys.add(Keys.getReceiptKey(plan.memberTransactionId()));
       }
     }
@@ -400,7 +402,7 @@ public final class Attempt implements RegisterCall.Listener {
         && (!hasConditions || phase.getRequest().getBackupsCount() > 0)
         && addOrigins(phase.getRound().listOrigins())) {
       setState(hasConditions ? AttemptState.PROPOSED : AttemptState.COMMITTING);
-      hasWaited |= hasConditions;
+      hasWaited |= !phase.getWriteSet().isReadLocked();
       progress.restartTimer();
       proposer.proposeBeforeVotes();
     }
@@ -437,7 +439,6 @@ public final class Attempt implements RegisterCall.Listener {
 
   /** Counts a vote of any round. */
   void observeVote(Peer sender, Vote vote) {
-    proof.addVote(vote);
     if (vote.getBrokenLocksCount() > 0) {
       plan.reportedBreaks()
           .merge(
@@ -466,8 +467,6 @@ public final class Attempt implements RegisterCall.Listener {
     Decision decision = proof.findDecision();
     if (decision != null) {
       handleOutcome(createOutcome(decision));
-    } else if (state == AttemptState.COMMITTING && requireNonNull(writes).needsRecovery()) {
-      requestRecovery(AttemptState.RECOVERING);
     } else if (state != AttemptState.CLOSED) {
       deadlocks.checkQuorums();
     }
@@ -581,21 +580,6 @@ public final class Attempt implements RegisterCall.Listener {
       requestRecovery(AttemptState.RECOVERING);
     } else {
       abandon(new AttemptFailure(Kind.RECOVERED));
-    }
-  }
-
-  /** Lets a recovery abandon the accepted proposal, because {@code key} has no quorum. */
-  void handleSilentWrite(ByteString key) {
-    // R11: overloaded owners are only slow, and another attempt would add to their work.
-    if (!proof.hasAcceptQuorum() || context.requester().hasRecentOverload()) {
-      return;
-    }
-    failure = new AttemptFailure(Kind.SILENT, key);
-    proof.renounceProof();
-    if (state == AttemptState.COMMITTING) {
-      requestRecovery(AttemptState.RECOVERING);
-    } else {
-      abandon(failure);
     }
   }
 

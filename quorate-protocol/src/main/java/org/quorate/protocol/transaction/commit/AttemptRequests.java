@@ -21,9 +21,6 @@ import org.quorate.protocol.wire.RegisterRequest;
  * <p>Invariant: neither {@code readBound} nor {@code minTimestamp} falls.
  */
 final class AttemptRequests {
-  /** A waiter behind a larger attempt gets its outcome from the learner. */
-  private static final int MAX_POSITION_COUNT = 16;
-
   /** A waiter needs a validation if its predecessor commits later. See journal/validation.md. */
   private static final int READ_BOUND_ROUND_TRIP_COUNT = 4;
 
@@ -108,12 +105,6 @@ final class AttemptRequests {
         context.clock().getTimestamp() + READ_BOUND_ROUND_TRIP_COUNT * getRoundTripMicros());
     for (ByteString key : Sets.filter(keys, candidate -> !Keys.isReceiptKey(candidate))) {
       firstBoundsByKey.putIfAbsent(key, readBound);
-    }
-    if (firstBoundsByKey.size() <= MAX_POSITION_COUNT) {
-      getReadKeys().forEach(key -> request.addPositions(context.routes().computePosition(key)));
-      if (!plan.memberTransactionId().isEmpty()) {
-        request.addPositions(Keys.computePosition(Keys.getReceiptKey(plan.memberTransactionId())));
-      }
     }
     return request.setReadBound(readBound).setSnapshotTimestamp(plan.snapshotTimestamp());
   }

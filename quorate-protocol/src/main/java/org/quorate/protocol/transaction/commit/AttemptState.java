@@ -22,9 +22,7 @@ enum AttemptState {
   COMMITTING,
   /** A conditional proposal has failed. Its writes stop, and the decision owners decide. */
   ABANDONING,
-  /**
-   * A higher ballot has rejected the proposal. Its writes go on, and the decision owners decide.
-   */
+  /** A higher ballot has rejected the proposal, and the decision owners decide. */
   RECOVERING,
   /** Decided, released, or left to the decision owners. */
   CLOSED;

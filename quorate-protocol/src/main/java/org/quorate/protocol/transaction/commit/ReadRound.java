@@ -252,8 +252,7 @@ final class ReadRound extends LockRound {
     for (Vote grant : target.getTally().getReplies(LockRound::isGrant)) {
       if (getGrants(target.getKey()).countUndecided(grant) <= Records.MAX_PREDECESSOR_COUNT) {
         for (Vote.Predecessor predecessor : grant.getPredecessorsList()) {
-          predecessors.subscribe(
-              RecordLock.decode(predecessor.getLock()), predecessor.getPositionsList());
+          predecessors.subscribe(RecordLock.decode(predecessor.getLock()));
         }
       }
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.quorate.protocol.Escrow;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Records;
@@ -52,7 +53,6 @@ final class WritePhase implements FloorCheck.Listener {
   private boolean waitsForSharedLock;
   private boolean mayBeDeadlocked;
   private boolean hasRepeatedRound;
-  private boolean needsRecovery;
 
   /** The completed confirmations that have reported the order. */
   private int orderReportCount;
@@ -101,11 +101,6 @@ final class WritePhase implements FloorCheck.Listener {
     return mayBeDeadlocked;
   }
 
-  /** Returns whether a vote shows that the acknowledgements will not prove the COMMIT. */
-  boolean needsRecovery() {
-    return needsRecovery;
-  }
-
   /** Returns whether a confirmation has had to wait for another attempt's shared lock. */
   boolean waitsForSharedLock() {
     return waitsForSharedLock;
@@ -113,12 +108,12 @@ final class WritePhase implements FloorCheck.Listener {
 
   /**
    * Returns whether {@code outcome} is a COMMIT that the chosen chain may apply only in part (R7):
-   * an owner has refused a write, or a cached route contradicts one of {@code origins}.
+   * a cached route contradicts one of {@code origins}.
    */
   boolean isPartialCommit(AttemptOutcome outcome, Set<QuorumOrigin> origins) {
     return Records.isCommit(outcome.getDecision())
         && !writeSet.getChanges().isEmpty()
-        && (outcome.getHasRefusedWrite() || Iterables.any(origins, context.routes()::isReplaced));
+        && Iterables.any(origins, context.routes()::isReplaced);
   }
 
   /** Returns what the owners of {@code key} need in order to apply {@code decision}. */
@@ -229,7 +224,7 @@ final class WritePhase implements FloorCheck.Listener {
     @Override
     protected LockRequest.Entry.Builder createEntry(ByteString key) {
       return writeSet.getEntry(key).toBuilder()
-          .setUnconditional(!writeSet.hasConditions())
+          .setUnconditional(writeSet.isReadLocked())
           .setReady(isConfirmation() && appends.isReady(key));
     }
 
@@ -242,7 +237,6 @@ final class WritePhase implements FloorCheck.Listener {
     protected void observeVote(Peer sender, Vote vote) {
       mayFail |= !isUsable(vote);
       isGuardInDoubt |= isRefusal(vote);
-      needsRecovery |= vote.getMayLackBreak() || vote.getKind() == Vote.Kind.BROKEN;
       if (isUsable(vote) && writeSet.getEntry(vote.getKey()).getChange().hasAppend()) {
         appendVotes
             .computeIfAbsent(vote.getKey(), key -> new QuorumTally<>(isFinal -> false))
@@ -269,9 +263,18 @@ final class WritePhase implements FloorCheck.Listener {
     protected void handleLongWait(Target<Vote> target) {
       if (isBlocked(target) && attempt.getOwners().hasGrantedOtherRecord(target.getKey())) {
         attempt.abandon(new AttemptFailure(Kind.BLOCKED, target.getKey()));
-      } else if (!target.getTally().hasQuorum(vote -> true)) {
-        attempt.handleSilentWrite(target.getKey());
+      } else if (!target.getTally().hasQuorum(vote -> true)
+          && writeSet.isInline(target.getKey())
+          && Iterables.any(getTargets(), this::isWrittenRecord)
+          // R11: overloaded owners are only slow, and another attempt would add to their work.
+          && !context.requester().hasRecentOverload()) {
+        attempt.abandon(new AttemptFailure(Kind.SILENT, target.getKey()));
       }
+    }
+
+    /** Such a record's owners answer, and it stays locked while another write has no quorum. */
+    private boolean isWrittenRecord(Target<Vote> target) {
+      return isSatisfied(target) && !Keys.isReceiptKey(target.getKey());
     }
 
     private boolean isConfirmation() {

@@ -3,6 +3,7 @@ package org.quorate.protocol.transaction.commit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -18,18 +19,23 @@ import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Proposal;
-import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ValueReference;
 
-/** What an attempt writes, and how each change reaches its owners. */
+/**
+ * What an attempt writes, and how each change reaches its owners.
+ *
+ * <p>Invariant: every change but the receipt is a condition of the proposal, so no decision owner
+ * accepts COMMIT before that change is durable at a quorum.
+ */
 public final class WriteSet {
-  /** Above this, a second copy of the values for each decision owner costs more than it gains. */
-  private static final int MAX_PROPOSAL_BYTES = 8 * 1024;
+  /** Above this, unchanged values cost more than an owner's fetch of the version that it lacks. */
+  private static final int MAX_INLINE_BYTES = 8 * 1024;
 
   private final Map<ByteString, Change> changes;
   private final Map<ByteString, LockRequest.Entry> entries = new LinkedHashMap<>();
+  private final Set<ByteString> inlineKeys;
   private final Proposal proposal;
 
   /**
@@ -46,22 +52,11 @@ public final class WriteSet {
       Map<ByteString, Long> valueHashes,
       Map<ByteString, LockedRecord> lockedRecords) {
     this.changes = changes;
-    Map<ByteString, Change> carried = selectCarriedChanges(changes, references, lockedRecords);
+    Map<ByteString, Change> inline = selectInlineChanges(changes, references, lockedRecords);
+    inlineKeys = inline.keySet();
     Proposal.Builder builder = Proposal.newBuilder().addWrites(receipt);
     changes.forEach(
         (key, change) -> {
-          Change write = carried.get(key);
-          if (write != null) {
-            QuorumOrigin origin = requireNonNull(lockedRecords.get(key)).origin();
-            builder.addWrites(
-                KeyChange.newBuilder().setKey(key).setChange(write).setLockOrigin(origin));
-            entries.put(
-                key,
-                createEntry(key, LockRequest.Mode.WRITE, write, null)
-                    .setLockOrigin(origin)
-                    .build());
-            return;
-          }
           Proposal.Condition.Builder condition = Proposal.Condition.newBuilder().setKey(key);
           builder.addConditions(
               change.hasReplace() ? condition : condition.setClaim(Escrow.createClaim(change)));
@@ -70,7 +65,9 @@ public final class WriteSet {
               createEntry(
                   key,
                   locked == null ? LockRequest.Mode.VOTE : LockRequest.Mode.UPGRADE,
-                  locked != null && locked.isFolded() ? addUnchangedValue(change, locked) : change,
+                  locked != null && locked.isFolded()
+                      ? addUnchangedValue(change, locked)
+                      : inline.getOrDefault(key, change),
                   references.get(key));
           if (locked == null) {
             Optional.ofNullable(valueHashes.get(key)).ifPresent(entry::setExpectedValueHash);
@@ -84,6 +81,7 @@ public final class WriteSet {
 
   private WriteSet(WriteSet source, Proposal proposal) {
     this.changes = source.changes;
+    this.inlineKeys = source.inlineKeys;
     this.entries.putAll(source.entries);
     this.proposal = proposal;
   }
@@ -134,6 +132,18 @@ public final class WriteSet {
     return Maps.filterValues(entries, entry -> entry.getMode() == LockRequest.Mode.VOTE).keySet();
   }
 
+  /** Returns whether the owners of {@code key} answer at once, with no wait and no download. */
+  boolean isInline(ByteString key) {
+    return inlineKeys.contains(key);
+  }
+
+  /** Returns whether no condition can wait for another attempt. */
+  boolean isReadLocked() {
+    return Iterables.all(
+        proposal.getConditionsList(),
+        condition -> getEntry(condition.getKey()).getMode() == LockRequest.Mode.UPGRADE);
+  }
+
   boolean hasConditions() {
     return proposal.getConditionsCount() > 0;
   }
@@ -144,12 +154,12 @@ public final class WriteSet {
     return proposal.toBuilder().setDecision(Records.createCommit(commitTimestamp, receipt));
   }
 
-  /** Returns the changes that the proposal carries, which any owner can apply to any version. */
-  private static Map<ByteString, Change> selectCarriedChanges(
+  /** Returns the small changes of read-locked keys, which any owner can apply to any version. */
+  private static Map<ByteString, Change> selectInlineChanges(
       Map<ByteString, Change> changes,
       Map<ByteString, ValueReference> references,
       Map<ByteString, LockedRecord> lockedRecords) {
-    Map<ByteString, Change> carried = new HashMap<>();
+    Map<ByteString, Change> inline = new HashMap<>();
     int byteCount = 0;
     for (Map.Entry<ByteString, LockedRecord> locked : lockedRecords.entrySet()) {
       ByteString key = locked.getKey();
@@ -157,11 +167,11 @@ public final class WriteSet {
       if (Records.isSelfContained(change)
           && !references.containsKey(key)
           && !locked.getValue().exceedsDiskLimit()) {
-        carried.put(key, change);
+        inline.put(key, change);
         byteCount += key.size() + change.getSerializedSize();
       }
     }
-    return byteCount <= MAX_PROPOSAL_BYTES ? carried : ImmutableMap.of();
+    return byteCount <= MAX_INLINE_BYTES ? inline : ImmutableMap.of();
   }
 
   private static Change addUnchangedValue(Change change, LockedRecord locked) {

@@ -3,17 +3,13 @@ package org.quorate.protocol.transaction.paxos;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
-import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.wire.AttemptOutcome;
@@ -40,7 +36,6 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
   private final Consumer<AttemptOutcome> callback;
   private LongConsumer onMinTimestamp = timestamp -> {};
   private IntSupplier queryCounter = () -> 0;
-  private boolean hasRevocableAccept;
 
   /** Creates a query that sends {@code request} to the decision owners. */
   public OutcomeQuery(
@@ -48,11 +43,7 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
     this(
         context,
         request,
-        new OutcomeProof(
-            request.getTransactionId(),
-            request.getAttemptId(),
-            context.routes().getLayout(),
-            context::admitVoter),
+        new OutcomeProof(request.getTransactionId(), context::admitVoter),
         callback);
   }
 
@@ -87,51 +78,6 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
         });
   }
 
-  /**
-   * Starts a waiter's query. It asks the owners of {@code positions} for their acknowledgements,
-   * once and only by cached routes. Without them the outcome comes from the learner, one network
-   * delay later.
-   */
-  void startAsWaiter(List<Long> positions) {
-    Set<Peer> owners = findOwners(positions);
-    if (owners.isEmpty()) {
-      proof.renounceProof();
-    }
-    start();
-    if (context.getCopyCount() > 1) {
-      sendDuplicates();
-    }
-    Message message =
-        Message.newBuilder()
-            .setRequestId(getRequestId())
-            .setAcknowledgementRequest(request)
-            .build();
-    owners.forEach(
-        owner -> context.environment().network().send(owner, message, EXPECTED_REPLY_BYTES));
-  }
-
-  /** Returns the owners of {@code positions}, or none unless all routes are cached. */
-  private Set<Peer> findOwners(List<Long> positions) {
-    Set<Peer> owners = new LinkedHashSet<>();
-    for (long position : positions) {
-      ShardRoute route = context.routes().findRoute(position);
-      if (route == null) {
-        return ImmutableSet.of();
-      }
-      owners.addAll(route.owners());
-    }
-    return owners;
-  }
-
-  /** A waiter that still counted would keep a recovery from abandoning the attempt. */
-  private void renounceProof() {
-    if (!isClosed() && !proof.isRenounced()) {
-      proof.renounceProof();
-      resendRequests();
-      sendDuplicates();
-    }
-  }
-
   void setMinTimestampListener(LongConsumer listener) {
     onMinTimestamp = listener;
   }
@@ -157,10 +103,7 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
   @Override
   protected Message.Builder buildRequest(List<Target<RegisterReply>> owned) {
     return Message.newBuilder()
-        .setOutcomeRequest(
-            request.toBuilder()
-                .setEpoch(owned.get(0).getEpoch())
-                .setRenouncesProof(proof.isRenounced()));
+        .setOutcomeRequest(request.toBuilder().setEpoch(owned.get(0).getEpoch()));
   }
 
   @Override
@@ -182,12 +125,7 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
       RegisterReply evidence = reply.getRegisterReply();
       addReply(getTargets().iterator().next(), evidence.getVoter(), evidence);
       proof.addRegisterReply(evidence);
-      if (!hasRevocableAccept && OutcomeProof.isRevocableAccept(evidence)) {
-        hasRevocableAccept = true;
-        context.schedule(context.getSlowRoundTripMillis(), this::renounceProof);
-      }
     }
-    reply.getVotes().getVotesList().forEach(proof::addVote);
     Decision decision = proof.findDecision();
     if (decision != null) {
       finish(Records.createOutcome(request.getTransactionId(), request.getAttemptId(), decision));

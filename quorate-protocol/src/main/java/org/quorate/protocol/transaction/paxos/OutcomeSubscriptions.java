@@ -2,7 +2,6 @@ package org.quorate.protocol.transaction.paxos;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.RecordLock;
@@ -49,8 +48,8 @@ public final class OutcomeSubscriptions {
     return queriesByAttempt.isEmpty();
   }
 
-  /** Subscribes, once, to the attempt that holds {@code lock} and keys at {@code positions}. */
-  public void subscribe(RecordLock lock, List<Long> positions) {
+  /** Subscribes, once, to the attempt that holds {@code lock}. */
+  public void subscribe(RecordLock lock) {
     if (findDecision(lock) != null
         || queriesByAttempt.containsKey(lock.getAttemptId())
         || queriesByAttempt.size() == MAX_QUERY_COUNT) {
@@ -73,7 +72,10 @@ public final class OutcomeSubscriptions {
           minTimestampsByAttempt.merge(lock.getAttemptId(), timestamp, Math::max);
           onDecision.run();
         });
-    query.startAsWaiter(positions);
+    query.start();
+    if (context.getCopyCount() > 1) {
+      query.sendDuplicates();
+    }
   }
 
   public void close() {

@@ -408,7 +408,7 @@ public final class SnapshotRead {
       Decision decision =
           locks.getMinTimestamp(lock) > timestamp ? Records.ABANDON : locks.findDecision(lock);
       if (decision == null) {
-        locks.subscribe(lock, ImmutableList.of());
+        locks.subscribe(lock);
       }
       return decision;
     }
