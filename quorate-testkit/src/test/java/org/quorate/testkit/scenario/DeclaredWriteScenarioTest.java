@@ -39,7 +39,7 @@ class DeclaredWriteScenarioTest extends Scenario {
 
     assertCommitted(first);
     assertRefused(second, RefusalReason.GUARD);
-    assertThat(listModes(changes)).containsOnly(LockRequest.Mode.WRITE);
+    assertThat(listModes(changes)).containsOnly(LockRequest.Mode.UPGRADE);
     verifyRecord(2, "3");
   }
 

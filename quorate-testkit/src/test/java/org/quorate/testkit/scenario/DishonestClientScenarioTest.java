@@ -123,8 +123,21 @@ final class DishonestClientScenarioTest extends MemberScenario {
   }
 
   @Test
-  void cannotHaveRecoveryWriteForbiddenKey() {
-    eve.sendMessage(createProposal(own, 0, BAN));
+  void cannotHaveRecoveryWriteAnyKey() {
+    for (String key : List.of(BAN, CALENDAR)) {
+      RegisterRequest request = createProposal(own, 0, CALENDAR).getRegisterRequest();
+      Proposal.Builder proposal =
+          request.getProposal().toBuilder()
+              .addWrites(
+                  KeyChange.newBuilder().setKey(encodeText(key)).setChange(createPut(1, "eve")));
+      assertDenied(
+          Message.newBuilder().setRegisterRequest(request.toBuilder().setProposal(proposal)),
+          "only its own receipt");
+    }
+    assertDenied(createProposal(own, 0, BAN), "right write");
+    assertDenied(
+        createLock(own, encodeText(CALENDAR), LockRequest.Mode.WRITE, createPut(1, "eve")),
+        "mode WRITE");
     runSeconds(20);
 
     verifyChanges(Map.of());
@@ -135,7 +148,10 @@ final class DishonestClientScenarioTest extends MemberScenario {
     assertDenied(createProposal(own, Long.MAX_VALUE, CALENDAR), "recovery ballots");
     assertDenied(
         createLock(
-            own, encodeText(CALENDAR), LockRequest.Mode.WRITE, createPut(Long.MAX_VALUE - 1, "x")),
+            own,
+            encodeText(CALENDAR),
+            LockRequest.Mode.UPGRADE,
+            createPut(Long.MAX_VALUE - 1, "x")),
         "version");
     verifyChanges(Map.of());
   }
@@ -229,14 +245,15 @@ final class DishonestClientScenarioTest extends MemberScenario {
     awaitMatches(proposals, 3);
 
     eve.sendMessage(Message.newBuilder().setOutcomeRequest(createQuery(honest)));
-    sendAndWait(Message.newBuilder().setAcknowledgementRequest(createQuery(honest)));
+    cluster.runFor(Duration.ofMillis(100));
     proposals.release();
     assertCommitted(call);
     runSeconds(2);
     sendAndWait(createRead(honest.getReceiptKey(), 0));
     sendAndWait(Message.newBuilder().setOutcomeRequest(createQuery(honest)));
 
-    assertThat(eve.getReceivedMessages()).anyMatch(envelope -> envelope.message().hasVotes());
+    assertThat(eve.getReceivedMessages())
+        .anyMatch(envelope -> envelope.message().hasRegisterReply());
     ByteString fingerprint =
         ByteString.copyFrom(
             Longs.toByteArray(Long.reverseBytes(RequestFingerprint.computeFingerprint(request))));
@@ -261,7 +278,8 @@ final class DishonestClientScenarioTest extends MemberScenario {
     sendAndWait(createLock(own, encodeText(CALENDAR), LockRequest.Mode.VOTE, add));
     AttemptName overwrite = eve.createAttempt();
     sendAndWait(
-        createLock(overwrite, encodeText(CALENDAR), LockRequest.Mode.WRITE, createPut(2, "text")));
+        createLock(
+            overwrite, encodeText(CALENDAR), LockRequest.Mode.UPGRADE, createPut(2, "text")));
     sendAndWait(createOutcome(overwrite, eve.getTimestamp()));
     sendAndWait(createOutcome(own, eve.getTimestamp()));
 
@@ -274,7 +292,7 @@ final class DishonestClientScenarioTest extends MemberScenario {
     for (SimulatedNode node : cluster.getNodes()) {
       eve.sendMessage(
           createLock(
-              own, encodeText(CALENDAR), LockRequest.Mode.WRITE, createPut(1, node.toString())),
+              own, encodeText(CALENDAR), LockRequest.Mode.UPGRADE, createPut(1, node.toString())),
           List.of(node));
     }
     awaitLocks(CALENDAR, 1, nodeA, nodeB, nodeC);
@@ -328,7 +346,7 @@ final class DishonestClientScenarioTest extends MemberScenario {
       runSeconds(1);
     }
 
-    assertThat(getStoredRecord(nodeA, CALENDAR).getVersion()).isEqualTo(2);
+    assertThat(getStoredRecord(nodeA, own.getReceiptKey()).getVersion()).isOne();
   }
 
   @Test
@@ -339,7 +357,7 @@ final class DishonestClientScenarioTest extends MemberScenario {
           createLock(
               client.createAttempt(),
               encodeText("calendar/" + index),
-              LockRequest.Mode.WRITE,
+              LockRequest.Mode.UPGRADE,
               createPut(0, "x".repeat(250_000))),
           List.of(nodeA));
     }
@@ -456,7 +474,7 @@ final class DishonestClientScenarioTest extends MemberScenario {
     writeRecords(Map.of(CALENDAR, "x".repeat(1_000), "calendar/saw", "x".repeat(1_000)));
     List<Message> sent = recordMessagesToUnknownPeer();
     LockRequest.Builder request =
-        createLock(own, encodeText("calendar/new"), LockRequest.Mode.WRITE, createPut(0, "x"))
+        createLock(own, encodeText("calendar/new"), LockRequest.Mode.UPGRADE, createPut(0, "x"))
             .getLockRequest()
             .toBuilder()
             .setLearner(UNKNOWN_PEER.encode());
@@ -480,7 +498,7 @@ final class DishonestClientScenarioTest extends MemberScenario {
     writeRecords(Map.of(CALENDAR, "x".repeat(300)));
     List<Message> sent = recordMessagesToUnknownPeer();
     LockRequest.Builder request =
-        createLock(own, encodeText("calendar/new"), LockRequest.Mode.WRITE, createPut(0, "x"))
+        createLock(own, encodeText("calendar/new"), LockRequest.Mode.UPGRADE, createPut(0, "x"))
             .getLockRequest()
             .toBuilder()
             .setLearner(UNKNOWN_PEER.encode())
@@ -509,7 +527,7 @@ final class DishonestClientScenarioTest extends MemberScenario {
     sendAndWait(Message.newBuilder().setRegisterRequest(request.toBuilder().setProposal(proposal)));
     runSeconds(30);
 
-    assertThat(getStoredRecord(nodeA, CALENDAR).getVersion()).isEqualTo(2);
+    assertThat(getStoredRecord(nodeA, own.getReceiptKey()).getVersion()).isOne();
     assertThat(sent).isEmpty();
   }
 
@@ -761,10 +779,7 @@ final class DishonestClientScenarioTest extends MemberScenario {
                 .setProposal(
                     Proposal.newBuilder()
                         .setDecision(Records.createCommit(eve.getTimestamp()))
-                        .addWrites(
-                            KeyChange.newBuilder()
-                                .setKey(encodeText(key))
-                                .setChange(createPut(1, "eve")))
+                        .addConditionKeys(encodeText(key))
                         .addWrites(
                             KeyChange.newBuilder()
                                 .setKey(attempt.getReceiptKey())

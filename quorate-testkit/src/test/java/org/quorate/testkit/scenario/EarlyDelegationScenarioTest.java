@@ -22,6 +22,7 @@ import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.protocol.wire.DelegationRequest;
 import org.quorate.protocol.wire.DelegationRequest.Kind;
+import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -51,16 +52,16 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
 
   @Test
   void bookingNeedsNoVote() {
-    List<Envelope> proposals = watchMessages(Messages.BALLOT_ZERO);
+    List<Envelope> changes = watchMessages(Messages.CHANGE);
     Call call = startFunction(CALENDAR);
 
     commitExecution(0, BOOKING);
 
     assertCommitted(call);
-    assertThat(proposals)
-        .isNotEmpty()
-        .allMatch(
-            sent -> sent.message().getRegisterRequest().getProposal().getConditionsCount() == 0);
+    assertThat(changes)
+        .flatMap(sent -> sent.message().getLockRequest().getEntriesList())
+        .extracting(LockRequest.Entry::getMode)
+        .containsOnly(LockRequest.Mode.UPGRADE);
     verifyChanges(BOOKED);
   }
 
@@ -306,9 +307,27 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
     verifyChanges(BOOKED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bookingOfDelegateThatCrashesInRoundTwoAppliesOnce(boolean dropsWrites) {
+    Call call = startFunction(CALENDAR);
+    MessageRule rule =
+        dropMessages(
+            dropsWrites ? Messages.CHANGE : Messages.ANNOUNCEMENT.or(Messages.REGISTER_REPLY));
+    commitExecution(0, BOOKING);
+    cluster.runFor(SHORT_WAIT);
+
+    delegate.crash();
+    rule.remove();
+
+    assertCommitted(call);
+    verifyChanges(BOOKED);
+  }
+
   /** Recovery has to deliver the member's receipt with the other writes. */
   @Test
   void commitOfCrashedDelegateIsRecoveredWithMembersReceipt() {
+    CarriedProposal.replaceNextProposal(cluster);
     Call call = startFunction(CALENDAR);
     MessageRule changes = dropMessages(Messages.CHANGE);
     commitExecution(0, BOOKING);
@@ -323,12 +342,12 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
   }
 
   @Test
-  void delegateRenouncesCommitWithSilentWriteAndCommitsOnce() {
+  void delegateAbandonsAttemptWithSilentWriteAndCommitsOnce() {
     Call call = startFunction(CALENDAR);
     MessageRule changes = dropMessages(Messages.CHANGE);
     commitExecution(0, BOOKING);
 
-    waitUntil(() -> cluster.sumCounters().containsKey("renounced_commits_abandoned"));
+    waitUntil(() -> cluster.sumCounters().containsKey("recoveries_requested"));
     changes.remove();
 
     assertCommitted(call);

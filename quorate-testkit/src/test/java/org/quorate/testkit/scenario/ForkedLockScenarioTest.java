@@ -32,6 +32,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalPlan;
+import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.Change;
@@ -387,7 +388,10 @@ class ForkedLockScenarioTest extends ForkScenario {
     runSeconds(5);
   }
 
-  /** Has A and B, if it runs, accept a COMMIT that writes "bob" under a lock of {@code origin}. */
+  /**
+   * Has A and B, if it runs, accept a {@link CarriedProposal} that writes "bob" under a lock of
+   * {@code origin}.
+   */
   private void acceptCommit(
       SimulatedClient client, TransactionId id, long commitMillis, QuorumOrigin origin) {
     acceptCommit(client, id, commitMillis, origin, /* readVersion= */ 1);
@@ -407,7 +411,11 @@ class ForkedLockScenarioTest extends ForkScenario {
                 createWrite(ByteString.copyFromUtf8(KEY), readVersion, "bob")
                     .setLockOrigin(origin));
     for (SimulatedNode owner : Stream.of(nodeA, nodeB).filter(SimulatedNode::isRunning).toList()) {
-      callRegister(client, owner, id, RegisterRequest.newBuilder().setProposal(proposal));
+      callRegister(
+          client,
+          owner,
+          id,
+          RegisterRequest.newBuilder().setBallot(Ballots.FIRST_RECOVERY).setProposal(proposal));
     }
   }
 

@@ -20,13 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Vote;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -62,21 +61,39 @@ class ForkedOutcomeScenarioTest extends ShardedScenario {
     assertTransferIsWhole();
   }
 
-  /** The fork could recover the attempt and deliver its writes. */
+  /** The lock on {@link #otherKey} is from a second fork, so its real owners refuse the write. */
   @Test
   void forkStopsAfterItsLookupAtRefusingOwner() {
     startFork();
-    Predicate<Envelope> fromClient = matchSenders(client);
+    Predicate<Envelope> fromOtherOwner = envelope -> containsHost(otherOwners, envelope.sender());
+    Predicate<Envelope> withOtherOwner = fromOtherOwner.or(matchRecipients(otherOwners));
+    crossingMessages = crossingMessages.or(LOCK_REQUEST.or(VOTES).and(withOtherOwner));
+    dropMessages(CHANGE.and(matchSenders(client)));
+    CarriedProposal.replaceNextProposal(
+        cluster,
+        write ->
+            write.getKey().toStringUtf8().equals(otherKey)
+                ? write.toBuilder()
+                    .setLockOrigin(write.getLockOrigin().toBuilder().setBranch(1))
+                    .build()
+                : write);
     crossingMessages =
-        crossingMessages
-            .or(LOCK_REQUEST.or(VOTES))
-            .or(matchMessage(message -> message.hasRouteRequest() || message.hasRouteUpdate()));
-    proposeToForkAfterRefusal();
-    dropMessages(fromClient);
+        crossingMessages.or(
+            matchMessage(message -> message.hasRouteRequest() || message.hasRouteUpdate()));
+    startTransferDecidedBy(KEY);
+    awaitMessage(CHANGE);
+    cluster.runFor(Duration.ofMillis(100));
+    client.crash();
+    List<Envelope> commits =
+        watchMessages(
+            matchMessage(
+                message ->
+                    Records.commitsTransaction(message.getOutcomeAnnouncement().getDecision())));
 
+    awaitMessage(Messages.matchVote(Vote.Kind.LATE));
     runSeconds(60);
 
-    client.crash();
+    assertThat(commits).isEmpty();
     assertTransferIsWhole();
   }
 
@@ -96,25 +113,17 @@ class ForkedOutcomeScenarioTest extends ShardedScenario {
   }
 
   @Test
-  void clientReportsNoCommitWhoseWriteRecoveryCouldNotDeliver() {
-    Call call = recoverRefusedWrite();
-
-    assertUnknown(call);
-    assertThat(cluster.readRecords(List.of(otherKey))).containsEntry(otherKey, "13");
-  }
-
-  /** The receipt is part of the chosen value, so it cannot show the refusal. */
-  @Test
-  @ExpectedToFail(value = "fork-commits-refused-write", withExceptions = KnownBugError.class)
   void idWithRefusedWriteDoesNotResolveAsCommitted() {
-    Call call = recoverRefusedWrite();
+    Call call = startTransferWithRefusedWrite();
     call.awaitResult();
 
-    KnownBugError.throwIf(resolveOutcome(call.id()) == Outcome.COMMITTED);
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "10", otherKey, "10"));
   }
 
-  /** The real decision shard chooses the COMMIT, and delivers its write to the chosen chain. */
-  private Call recoverRefusedWrite() {
+  /** The decision shard is real, and the fork that has granted the lock stops before round 2. */
+  private Call startTransferWithRefusedWrite() {
     startFork();
     dropMessages(CHANGE.and(toFork));
     MessageRule proposals = holdMessages(REGISTER_REQUEST.and(matchSenders(client)));

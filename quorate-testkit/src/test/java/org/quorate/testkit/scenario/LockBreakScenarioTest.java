@@ -144,7 +144,7 @@ class LockBreakScenarioTest extends Scenario {
     startCluster(3);
     Predicate<Envelope> toNodeA = Messages.matchRecipients(nodeA);
     dropMessages(PROBE.or(RECOVERY.and(Messages.matchSenders(nodeA))));
-    dropMessages(Messages.CHANGE.or(Messages.OUTCOME).or(Messages.VOTES).and(toNodeA));
+    dropMessages(Messages.CHANGE.or(Messages.OUTCOME).or(Messages.REGISTER_REPLY).and(toNodeA));
     MessageRule repairs =
         dropMessages(
             Messages.REPAIR
@@ -219,7 +219,7 @@ class LockBreakScenarioTest extends Scenario {
   @Test
   void abandonsAcceptedCommitOnEveryKeyAndRerunsFunction() {
     startCluster(3);
-    dropMessages(Messages.RENUNCIATION);
+    CarriedProposal.replaceNextProposal(cluster);
     SimulatedClient client = addClient();
     SimulatedClient rival = addClient();
     MessageRule probes = dropMessages(PROBE);
@@ -284,14 +284,9 @@ class LockBreakScenarioTest extends Scenario {
                 message ->
                     message.getRegisterRequest().getProposal().getWritesList().stream()
                         .anyMatch(KeyChange::getIrrevocable)));
-    List<Envelope> acknowledgements = watchMessages(Messages.matchVote(Vote.Kind.ACKNOWLEDGED));
     writes.remove();
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
     assertThat(confirmations).isNotEmpty();
-    assertThat(acknowledgements)
-        .flatMap(envelope -> envelope.message().getVotes().getVotesList())
-        .as("acknowledgements that are no proof")
-        .anyMatch(Vote::getMayLackBreak);
     verifyRecord(2, "7");
   }
 
@@ -304,6 +299,7 @@ class LockBreakScenarioTest extends Scenario {
             Messages.CHANGE
                 .or(Messages.OUTCOME)
                 .or(Messages.VOTES)
+                .or(Messages.REGISTER_REPLY)
                 .and(Messages.matchRecipients(nodeA)));
     Call call = startCommit(createBlindPut("7"));
     LockRequest write = awaitMessage(Messages.CHANGE).message().getLockRequest();
@@ -314,7 +310,9 @@ class LockBreakScenarioTest extends Scenario {
     runSeconds(5);
     cluster.getRunningNodes().forEach(this::restartThroughHandoff);
 
-    assertThat(replayRequest(write)).hasSize(3).containsOnly(Vote.Kind.ACKNOWLEDGED);
+    assertThat(replayRequest(CarriedProposal.toDelivery(write)))
+        .hasSize(3)
+        .containsOnly(Vote.Kind.ACKNOWLEDGED);
     verifyRecord(2, "7");
   }
 
@@ -425,10 +423,15 @@ class LockBreakScenarioTest extends Scenario {
     return call;
   }
 
-  /** Starts to write "7" under a read lock. The client crashes just after its round 2. */
+  /**
+   * Starts to write "7" under a read lock, with a {@link CarriedProposal}, which keeps the attempt
+   * open until its write is answered. The client crashes just after its round 2.
+   */
   private Call startOrphan() {
+    CarriedProposal.replaceNextProposal(cluster);
     Call call = startCommit(createBlindPut("7"));
-    sentWrite = awaitMessage(Messages.CHANGE).message().getLockRequest();
+    sentWrite =
+        CarriedProposal.toDelivery(awaitMessage(Messages.CHANGE).message().getLockRequest());
     cluster.runFor(Duration.ofMillis(100));
     call.client().crash();
     awaitLocks(KEY, 1, nodeA, nodeB, nodeC);

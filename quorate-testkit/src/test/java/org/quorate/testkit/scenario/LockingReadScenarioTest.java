@@ -279,7 +279,7 @@ class LockingReadScenarioTest extends ShardedScenario {
   @Test
   void chosenCommitStaysHiddenUntilRecoveryHasPushedItsWrites() {
     startShardedCluster(createSettings());
-    dropMessages(Messages.RENUNCIATION);
+    CarriedProposal.replaceNextProposal(cluster);
     SimulatedClient client = addClient();
     SimulatedClient waiter = addClient();
     client.setTimeout(Duration.ofSeconds(2));

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.client.revival.RevivalReport;
@@ -35,8 +36,9 @@ import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /**
- * B and C break the lock of an orphan whose COMMIT is chosen, and only A survives. B returns from a
- * backup that precedes the orphan, so the revival merges a majority and adopts the accepts of A.
+ * B and C break the lock of an orphan with a {@link CarriedProposal}, and only A survives. B
+ * returns from a backup that precedes the orphan, so the revival merges a majority and adopts the
+ * accepts of A.
  */
 class LostBreakScenarioTest extends MemberScenario {
   private static final String ORPHAN_KEY = "stock/saw";
@@ -44,7 +46,10 @@ class LostBreakScenarioTest extends MemberScenario {
       matchMessage(
           message ->
               message.getLockRequest().getEntriesList().stream()
-                  .anyMatch(entry -> entry.getMode() == LockRequest.Mode.WRITE));
+                  .anyMatch(
+                      entry ->
+                          entry.getMode() == LockRequest.Mode.WRITE
+                              || entry.getMode() == LockRequest.Mode.UPGRADE));
 
   enum Rival {
     PUT,
@@ -105,20 +110,51 @@ class LostBreakScenarioTest extends MemberScenario {
     assertRevivalKeepsRecord();
   }
 
-  /** A has accepted the proposal of each rival. */
+  /** A counts no votes, so it has the rival's COMMIT from its coordinator alone. */
   @ParameterizedTest
   @EnumSource
   void survivorThatOnlyClientsReachAbandonsOrphan(Rival rival) {
     breakLock(Orphan.WRITE);
-    dropCommitsAtSurvivor();
     dropMessages(
         Messages.FROM_NODE
             .and(matchRecipients(nodeA))
-            .and(Messages.LOCK_REQUEST.or(Messages.BALLOT_ZERO).negate()));
+            .and(Messages.LOCK_REQUEST.or(Messages.BALLOT_ZERO).negate())
+            // Only the announcement of a coordinator has a nonce.
+            .and(matchMessage(message -> message.getOutcomeAnnouncement().getAttemptNonce() == 0)));
     assertCommitted(startRival(rival, /* version= */ 1));
     runSeconds(1);
 
     assertRevivalKeepsRecord();
+  }
+
+  /** A receives no break and no write, and learns the outcome of neither attempt. */
+  @Test
+  void revivalCommitsNoOrphanOfThisReleaseBesideLostRival() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    backup = nodeB.captureDisk();
+    SimulatedClient client = addClient();
+    TransactionId id = client.createTransactionId();
+    dropMessages(
+        Messages.PROBE
+            .or(Messages.matchDecisions(id))
+            .or(WRITE.and(matchSenders(client).or(Messages.FROM_NODE)))
+            .or(Messages.LOCK_REQUEST.and(matchRecipients(nodeA))));
+    hideBreaksFromSurvivor();
+    dropCommitsAtSurvivor();
+    startCommit(
+        client, id, TransactionRequest.newBuilder().put(KEY, "7").put(ORPHAN_KEY, "7").build());
+    awaitMessage(WRITE);
+    cluster.runFor(Duration.ofMillis(100));
+    client.crash();
+    waitUntil(() -> cluster.sumCounters().containsKey("locks_broken"));
+    assertCommitted(startRival(Rival.PUT, /* version= */ 1));
+    runSeconds(1);
+
+    reviveSurvivor();
+
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    assertThat(readValue(KEY)).isNotEqualTo("7");
+    assertThat(readValue(ORPHAN_KEY)).isNull();
   }
 
   @Test
@@ -136,14 +172,15 @@ class LostBreakScenarioTest extends MemberScenario {
   }
 
   /**
-   * A accepts both proposals, and receives neither write until its shard is closed. Returns the
-   * values of the shared key, the rival's other key and the orphan's other key.
+   * A has both as a {@link CarriedProposal}, and receives neither write until its shard is closed.
+   * Returns the values of the shared key, the rival's other key and the orphan's other key.
    */
   private List<@Nullable String> reviveWithUndeliveredRival(boolean isOrphanFirst) {
     String rivalKey = "note";
     breakLock(Orphan.WRITE);
+    CarriedProposal.replaceNextProposal(cluster);
     dropCommitsAtSurvivor();
-    dropMessages(Messages.LOCK_REQUEST.and(matchRecipients(nodeA)));
+    dropMessages(Messages.LOCK_REQUEST.or(Messages.RECOVERY).and(matchRecipients(nodeA)));
     assertCommitted(
         startCommit(
             TransactionRequest.newBuilder().put(KEY, "rival").put(rivalKey, "rival").build()));
@@ -258,7 +295,7 @@ class LostBreakScenarioTest extends MemberScenario {
     startCluster(3, createSettings().withoutInvariantChecks());
     backup = nodeB.captureDisk();
     dropMessages(Messages.PROBE.or(envelope -> orphanWrites.test(envelope)));
-    dropMessages(Messages.RENUNCIATION);
+    CarriedProposal.replaceNextProposal(cluster);
     hideBreaksFromSurvivor();
     // With the orphan's lock, A would keep the voted keys of rivals waiting.
     MessageRule locks =

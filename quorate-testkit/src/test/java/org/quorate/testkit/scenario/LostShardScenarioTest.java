@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -23,7 +22,6 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -372,17 +370,12 @@ class LostShardScenarioTest extends ShardedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "undelivered-commit-locks-healthy-records",
-      withExceptions = KnownBugError.class)
   void servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost() {
     startTransferAndLoseOtherShard().client().crash();
 
     runSeconds(5);
 
-    Call call = startTransactionOnKey(getRoute().getShard(), "9");
-    KnownBugError.throwIf(isRefused(call, RefusalReason.UNAVAILABLE));
-    assertCommitted(call);
+    assertCommitted(startTransactionOnKey(getRoute().getShard(), "9"));
   }
 
   private Call startTransferAndLoseOtherShard() {

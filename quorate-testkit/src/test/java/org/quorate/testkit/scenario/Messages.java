@@ -65,13 +65,6 @@ final class Messages {
       matchMessage(
           message -> message.getLockRequest().hasCommitTimestamp() && !message.getIsImport());
 
-  /** Without these, an accepted COMMIT waits for its silent record shard. */
-  static final Predicate<Envelope> RENUNCIATION =
-      matchMessage(
-          message ->
-              message.getOutcomeRequest().getStartsRecovery()
-                  && message.getOutcomeRequest().getRenouncesProof());
-
   static final Predicate<Envelope> FLOOR_REQUEST =
       matchMessage(
           message ->

@@ -34,6 +34,7 @@ import org.quorate.client.revival.RevivalReport;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
@@ -61,6 +62,7 @@ class RandomRevivalTest extends Scenario {
   /** The IDs whose decision shard was revived from owners of which none had the outcome. */
   private final Set<TransactionId> lostOutcomeIds = new HashSet<>();
 
+  private final Set<ByteString> listedIds = new HashSet<>();
   private Random random;
   private LedgerLoad load;
 
@@ -89,12 +91,18 @@ class RandomRevivalTest extends Scenario {
         seed % 4 == 0 ? settings.withLinks(settings.links().withLoss(0.01)) : settings);
     random = cluster.createRandom();
     load = new LedgerLoad(cluster);
+    List<Envelope> pages = watchMessages(Messages.matchMessage(Message::hasCommitListReply));
 
     for (int count = random.nextInt(1, 3); count > 0; count--) {
       loseAndReviveMajority(losesBreaks);
     }
 
     Map<String, VersionedValue> records = auditKeys();
+    for (Envelope page : pages) {
+      for (CommitListReply.Entry listed : page.message().getCommitListReply().getEntriesList()) {
+        listedIds.add(listed.getTransactionId());
+      }
+    }
     load.entries.forEach(entry -> checkEntry(entry, records));
     load.snapshots.forEach(first -> load.snapshots.forEach(second -> checkVersions(first, second)));
   }
@@ -150,7 +158,7 @@ class RandomRevivalTest extends Scenario {
         Messages.matchMessage(
             message ->
                 message.getLockRequest().getEntriesList().stream()
-                    .anyMatch(entry -> entry.getMode() == LockRequest.Mode.WRITE));
+                    .anyMatch(entry -> entry.getMode() == LockRequest.Mode.UPGRADE));
     Set<Long> orphanIds = new HashSet<>();
     Predicate<Envelope> isOrphan =
         envelope -> {
@@ -281,6 +289,10 @@ class RandomRevivalTest extends Scenario {
       } else if (text.contains(entry.token())
           || !lostKeys.containsEntry(entry.id(), Keys.encodeKey(key))) {
         assertThat(text).as("%s after %s", key, entry).containsOnlyOnce(entry.token());
+      } else {
+        assertThat(listedIds)
+            .as("the lists after %s has lost its write of %s", entry, key)
+            .contains(ByteString.copyFrom(entry.id().toByteArray()));
       }
     }
   }

@@ -40,8 +40,30 @@ import org.quorate.testkit.simulation.network.Partition;
 /** The safety rules of a revival. The package {@code recovery} tests its steps. */
 class RevivalScenarioTest extends ShardedScenario {
   @Test
+  void abandonsAttemptWhoseWriteWasInFlightWithoutRevival() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    Call call = startWriteAndLoseOwners();
+
+    assertThat(cluster.countLocks()).isZero();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+  }
+
+  @Test
   void closedShardTakesWritesOfCommitThatWasInFlight() {
     startShardedCluster(createSettings().withoutInvariantChecks());
+    CarriedProposal.replaceNextProposal(cluster);
+    Call call = startWriteAndLoseOwners();
+    assertThat(cluster.countLocks()).isPositive();
+
+    reviveShards();
+    runSeconds(60);
+
+    assertThat(cluster.countLocks()).isZero();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+    assertUnreadable(addClient());
+  }
+
+  private Call startWriteAndLoseOwners() {
     SimulatedClient client = addClient();
     client.setStepListener(
         step -> {
@@ -54,14 +76,7 @@ class RevivalScenarioTest extends ShardedScenario {
         startTransaction(
             client, createRemoteId(client), createReadAndCommit(KEY, createBlindPut("7")));
     runSeconds(30);
-    assertThat(cluster.countLocks()).isPositive();
-
-    reviveShards();
-    runSeconds(60);
-
-    assertThat(cluster.countLocks()).isZero();
-    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
-    assertUnreadable(addClient());
+    return call;
   }
 
   /** Like a revived shard, those of an earlier release have no import watermark. */

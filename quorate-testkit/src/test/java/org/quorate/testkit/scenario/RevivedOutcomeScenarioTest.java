@@ -184,6 +184,10 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
     client = isMember ? addMember("ada") : addClient();
     id = client.createTransactionId();
     dropMessages(Messages.ELECTION);
+    if (first == Evidence.ACCEPTED || second == Evidence.ACCEPTED) {
+      // A survivor gets no votes, so it accepts once the coordinator has counted them.
+      dropMessages(matchMessage(Message::hasVoteCopy));
+    }
     dropMessages(matchRecipients(nodeA).and(first.matchDeliveredMessages().negate()));
     dropMessages(matchRecipients(nodeB).and(second.matchDeliveredMessages().negate()));
   }

@@ -21,7 +21,10 @@ import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
-/** A recovery delivers the write of a chosen COMMIT to a shard that was revived without it. */
+/**
+ * A recovery delivers the write of a {@link CarriedProposal} to a shard that was revived without
+ * it.
+ */
 class RevivedWriteScenarioTest extends ShardedScenario {
   @Test
   void revivedShardTakesWriteOfEarlierCommit() {
@@ -105,7 +108,6 @@ class RevivedWriteScenarioTest extends ShardedScenario {
 
   private void assertLateWriteReplacesNoCommit(int laggingOwnerCount) {
     startWithTimestampOffset(Duration.ZERO);
-    dropMessages(Messages.RENUNCIATION);
     SimulatedClient client = addClient();
     List<SimulatedNode> survivors = keyOwners.subList(4, 7);
     MessageRule elections = dropMessages(Messages.ELECTION);
@@ -114,6 +116,7 @@ class RevivedWriteScenarioTest extends ShardedScenario {
     runSeconds(1);
     MessageRule writes =
         dropMessages(CHANGE.and(matchValue("delayed")).and(matchRecipients(keyOwners)));
+    CarriedProposal.replaceNextProposal(cluster);
     Call call = startCommit(client, createRemoteId(client), createBlindPut("delayed"));
     awaitMatches(writes, 1);
     keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
@@ -173,10 +176,10 @@ class RevivedWriteScenarioTest extends ShardedScenario {
 
   /** Asserts that a transfer is whole after the shard of {@link #KEY} has missed its write. */
   private void commitAcrossRevival(SimulatedClient client) {
-    dropMessages(Messages.RENUNCIATION);
     MessageRule writes = dropMessages(CHANGE.and(matchRecipients(keyOwners)));
     TransactionRequest transfer =
         TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build();
+    CarriedProposal.replaceNextProposal(cluster);
     Call call = startCommit(client, createRemoteId(client), transfer);
     awaitMatches(writes, 1);
     keyOwners.subList(0, 4).forEach(SimulatedNode::crash);

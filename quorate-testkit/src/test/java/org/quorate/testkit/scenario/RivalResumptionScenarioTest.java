@@ -147,7 +147,9 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     Call call = startCommit(forkClient, createBlindPut("late"));
     Message.Builder write =
         Message.newBuilder()
-            .setLockRequest(awaitMessage(Messages.CHANGE).message().getLockRequest());
+            .setLockRequest(
+                CarriedProposal.toDelivery(
+                    awaitMessage(Messages.CHANGE).message().getLockRequest()));
     assertCommitted(call);
     removeNetworkFaults();
     runSeconds(30);

@@ -2,15 +2,18 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.BALLOT_ZERO;
-import static org.quorate.testkit.scenario.Messages.CHANGE;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.PREPARE;
-import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.testkit.simulation.GrayFailure;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -37,8 +40,19 @@ class SendOnlyOwnerScenarioTest extends Scenario {
             .withLinks(LinkModel.createUniform(Duration.ofMillis(280), Duration.ofMillis(300))));
     SimulatedClient vanishing = addClient();
     SimulatedClient client = addClient();
-    dropMessages(CHANGE.and(matchSenders(vanishing)));
-    startCommit(vanishing, createBlindPut("9"));
+    TransactionId id = vanishing.createTransactionId();
+    ByteString orphanId = ByteString.copyFrom(id.toByteArray());
+    // Nobody counts the accepts of the orphan, so its outcome needs both phases of a recovery.
+    dropMessages(
+        matchMessage(
+            message ->
+                Stream.of(message.getRegisterReply(), message.getRegisterCopy())
+                    .anyMatch(
+                        reply ->
+                            reply.getKind() == RegisterReply.Kind.ACCEPTED
+                                && reply.getBallot() == 0
+                                && reply.getTransactionId().equals(orphanId))));
+    startCommit(vanishing, id, createBlindPut("9"));
     awaitMessage(BALLOT_ZERO);
     vanishing.crashAfterTask();
     injectFailure.accept(findNode(awaitMessage(PREPARE.and(FROM_NODE)).sender()));

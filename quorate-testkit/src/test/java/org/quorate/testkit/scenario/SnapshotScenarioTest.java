@@ -188,7 +188,8 @@ class SnapshotScenarioTest extends ShardedScenario {
                 .and(matchRecipients(client)));
     Call call = startCommit(client, createRemoteId(client), createBlindPut("9"));
     waitUntil(() -> getStoredRecord(nodeA, KEY).getVersion() == 2);
-    writeRecords(Map.of(KEY, "overwritten"));
+    cluster.writeRecords(Map.of(KEY, "overwritten"));
+    cluster.runFor(Duration.ofMillis(500));
     // After a restart an owner no longer remembers the outcome, and sees only a newer version.
     keyOwners.forEach(SimulatedNode::restart);
     dropMessages(
@@ -337,12 +338,13 @@ class SnapshotScenarioTest extends ShardedScenario {
                 .and(matchSenders(client))
                 .and(matchKey(otherKey))
                 .and(matchRecipients(otherOwners)));
-    dropMessages(OUTCOME.and(matchSenders(client)).and(matchRecipients(otherOwners)));
+    MessageRule outcomes = dropMessages(OUTCOME.and(matchRecipients(otherOwners)));
     Call call = startTransfer(client);
     assertRefused(call, RefusalReason.UNAVAILABLE);
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
     writeRecords(Map.of(KEY, "5"));
 
+    outcomes.remove();
     late.deliverHeldMessages();
     awaitLocks(otherKey, 1, otherOwners.get(0));
     waitUntil(() -> cluster.countLocks() == 0);

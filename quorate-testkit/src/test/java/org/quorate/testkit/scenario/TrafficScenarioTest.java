@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Message.BodyCase;
@@ -56,12 +56,12 @@ final class TrafficScenarioTest extends Scenario {
   }
 
   @Test
-  void commitsUncontendedBookingInTwoRoundTripsWithNoCopy() {
+  void commitsUncontendedBookingInFiveOneWayDelaysWithNoCopy() {
     SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
     List<Envelope> requests = watchMessages(LOCK_REQUEST.or(REGISTER_REQUEST));
 
     Call call = startTransaction(client, createReadAndCommit(KEY, createBlindPut("9")));
-    cluster.runFor(ONE_WAY_DELAY.multipliedBy(9).dividedBy(2));
+    cluster.runFor(ONE_WAY_DELAY.multipliedBy(11).dividedBy(2));
 
     assertThat(call.result().isDone()).isTrue();
     assertCommitted(call);
@@ -90,9 +90,8 @@ final class TrafficScenarioTest extends Scenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 1", "true, 5"})
-  void releasesAllLocksOfCoordinatorThatVanishesAfterItsProposal(
-      boolean isVoted, int learnerCount) {
+  @ValueSource(booleans = {false, true})
+  void releasesAllLocksOfCoordinatorThatVanishesAfterItsProposal(boolean isVoted) {
     SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
     List<Envelope> accepts = watchMessages(REGISTER_REPLY.and(TO_NODE));
     List<Envelope> recoveryRequests = watchMessages(RECOVERY.or(OUTCOME_REQUEST));
@@ -102,7 +101,7 @@ final class TrafficScenarioTest extends Scenario {
     client.crash();
     runSeconds(5);
 
-    assertThat(accepts.stream().map(Envelope::recipient).distinct()).hasSize(learnerCount);
+    assertThat(accepts.stream().map(Envelope::recipient).distinct()).hasSize(5);
     assertThat(recoveryRequests).isEmpty();
     assertThat(cluster.countLocks()).isZero();
     verifyRecord(2, "9");

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.Ballots;
-import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.wire.Message;
@@ -42,9 +41,7 @@ class UnsyncedAcceptScenarioTest extends Scenario {
     client = addClient();
     id = client.createTransactionId();
     ByteString transactionId = ByteString.copyFrom(id.toByteArray());
-    OutcomeProof proof =
-        new OutcomeProof(
-            transactionId, /* attemptId= */ 1, KeyLayout.PARTITIONED, (position, voter) -> true);
+    OutcomeProof proof = new OutcomeProof(transactionId, (position, voter) -> true);
     proof.addRegisterReply(requestEmptyPromise(nodeA));
     proof.addRegisterReply(requestEmptyPromise(nodeC));
     nodeB.setDiskFull(true);

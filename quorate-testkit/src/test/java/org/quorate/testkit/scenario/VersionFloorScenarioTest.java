@@ -257,7 +257,11 @@ class VersionFloorScenarioTest extends MemberScenario {
     operator
         .getSession()
         .getContext()
-        .send(nodeA.getHost().getPeer(), write.toBuilder().clearRouteBranches());
+        .send(
+            nodeA.getHost().getPeer(),
+            write.toBuilder()
+                .setLockRequest(CarriedProposal.toDelivery(write.getLockRequest()))
+                .clearRouteBranches());
 
     assertThat(
             awaitMessage(Messages.VOTES.and(matchRecipients(operator)))

@@ -38,7 +38,7 @@ class AttemptTest {
       NEW LOCKING_RECEIPT QUEUED READING        | READ         | READING LOCK_REQUEST
       LOCKED                                    | READ         | LOCKED onRecords
       NEW LOCKING_RECEIPT QUEUED READING        | COMMIT       | WRITING LOCK_REQUEST
-      LOCKED                                    | COMMIT | COMMITTING LOCK_REQUEST REGISTER_REQUEST
+      LOCKED                                    | COMMIT | PROPOSED LOCK_REQUEST REGISTER_REQUEST
 
       LOCKING_RECEIPT QUEUED READING LOCKED | LOCK_RECEIPT                          | illegal
       QUEUED READING LOCKED                 | WAIT_FOR_KEY                          | illegal
@@ -76,7 +76,7 @@ class AttemptTest {
       PROPOSED        | TIMEOUT | PROPOSED LOCK_REQUEST REGISTER_REQUEST
       COMMITTING      | TIMEOUT | COMMITTING REGISTER_REQUEST
       ABANDONING      | TIMEOUT | ABANDONING OUTCOME_REQUEST
-      RECOVERING      | TIMEOUT | RECOVERING LOCK_REQUEST OUTCOME_REQUEST
+      RECOVERING      | TIMEOUT | RECOVERING OUTCOME_REQUEST
 
       NEW LOCKING_RECEIPT QUEUED READING LOCKED WRITING | * | ignored
       PROPOSED COMMITTING ABANDONING RECOVERING CLOSED  | * | ignored
@@ -168,7 +168,7 @@ class AttemptTest {
           case PROPOSED -> List.of(Event.COMMIT, Event.RECEIPT_GRANTED);
           case COMMITTING -> List.of(Event.COMMIT, Event.GRANTED);
           case ABANDONING -> List.of(Event.COMMIT, Event.RECEIPT_GRANTED, Event.ABANDON);
-          case RECOVERING -> List.of(Event.READ, Event.GRANTED, Event.COMMIT, Event.REJECTED);
+          case RECOVERING -> List.of(Event.COMMIT, Event.GRANTED, Event.REJECTED);
           case CLOSED -> List.of(Event.COMMIT, Event.RECEIPT_GRANTED, Event.CLOSE);
         };
     events.forEach(this::applyEvent);

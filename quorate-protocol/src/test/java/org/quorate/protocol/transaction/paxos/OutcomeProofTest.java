@@ -5,56 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.quorate.protocol.Ballots;
-import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
-import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Voter;
 
 class OutcomeProofTest {
-  private static final ByteString KEY = ByteString.copyFromUtf8("kjcjgfkahcpkelpc");
-  private static final ByteString COLLIDING_KEY = ByteString.copyFromUtf8("aaallcandgnlcped");
   private static final Decision COMMIT = Records.createCommit(7);
 
   private final OutcomeProof proof =
       new OutcomeProof(
-          ByteString.copyFrom(new byte[Keys.TRANSACTION_ID_BYTES]),
-          /* attemptId= */ 0,
-          KeyLayout.PARTITIONED,
-          (position, voter) -> true);
+          ByteString.copyFrom(new byte[Keys.TRANSACTION_ID_BYTES]), (position, voter) -> true);
 
   @Test
-  void commitNeedsQuorumsOfAcceptsAndAcknowledgements() {
+  void commitNeedsQuorumOfAccepts() {
     addAccept(Ballots.FIRST_PROPOSAL, 0);
-    addAccept(Ballots.FIRST_PROPOSAL, 1);
-    addVote(Vote.Kind.ACKNOWLEDGED, 0);
-    addVote(Vote.Kind.GRANTED, 1);
     assertThat(proof.findDecision()).isNull();
 
-    addVote(Vote.Kind.ACKNOWLEDGED, 2);
+    addAccept(Ballots.FIRST_PROPOSAL, 1);
     assertThat(proof.findDecision()).isEqualTo(COMMIT);
   }
 
   @Test
-  void acknowledgementOfAnotherKeyWithSamePositionDoesNotCount() {
-    assertThat(Keys.computePosition(COLLIDING_KEY)).isEqualTo(Keys.computePosition(KEY));
-    addAccept(Ballots.FIRST_PROPOSAL, 0);
-    addAccept(Ballots.FIRST_PROPOSAL, 1);
-    addVote(Vote.Kind.ACKNOWLEDGED, 0);
-
-    addVote(COLLIDING_KEY, Vote.Kind.ACKNOWLEDGED, 1);
-    addVote(COLLIDING_KEY, Vote.Kind.ACKNOWLEDGED, 2);
-
-    assertThat(proof.findDecision()).isNull();
-  }
-
-  @Test
   void acceptsOfDifferentBallotsProveNothing() {
-    addVote(Vote.Kind.ACKNOWLEDGED, 0);
-    addVote(Vote.Kind.ACKNOWLEDGED, 1);
     addAccept(Ballots.FIRST_PROPOSAL, 0);
     addAccept(Ballots.CONFIRMED_PROPOSAL, 1);
 
@@ -80,7 +55,6 @@ class OutcomeProofTest {
             .setBallot(ballot)
             .setVoter(createVoter(1, index))
             .setRegister(Register.newBuilder().setAccepted(COMMIT))
-            .addWriteIds(OutcomeProof.computeWriteId(/* attemptId= */ 0, KEY))
             .build());
   }
 
@@ -91,15 +65,6 @@ class OutcomeProofTest {
             .setBallot(Ballots.FIRST_RECOVERY)
             .setVoter(createVoter(epoch, index))
             .build());
-  }
-
-  private void addVote(Vote.Kind kind, int index) {
-    addVote(KEY, kind, index);
-  }
-
-  private void addVote(ByteString key, Vote.Kind kind, int index) {
-    proof.addVote(
-        Vote.newBuilder().setKind(kind).setKey(key).setVoter(createVoter(1, index)).build());
   }
 
   private static Voter createVoter(long epoch, int index) {

@@ -25,12 +25,4 @@ final class WriteOnceMap<K, V> {
               .formatted(key, first.value(), first.sender(), value, sender));
     }
   }
-
-  boolean containsKey(K key) {
-    return observations.containsKey(key);
-  }
-
-  void removeValue(K key) {
-    observations.remove(key);
-  }
 }

@@ -15,23 +15,17 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.AttemptOutcome;
-import org.quorate.protocol.wire.BreakReply;
-import org.quorate.protocol.wire.BreakRequest;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.FetchReply;
-import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Lock;
-import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.ReadReply;
 import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
-import org.quorate.protocol.wire.RegisterRequest;
 import org.quorate.protocol.wire.Repair;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteUpdate;
@@ -101,13 +95,12 @@ class InvariantTest {
   }
 
   @Test
-  void permitsAbandonOfChosenCommitOnlyIfBreakExcludesItsWrite() {
-    Message.Builder abandon = createOutcome(/* attemptId= */ 1, 0);
+  void rejectsAbandonOfCommitThatQuorumHasAccepted() {
+    MessageObserver invariant = new DecisionInvariant(key -> false);
+    sendMessage(invariant, createAccept(/* voterIndex= */ 0));
+    sendMessage(invariant, createAccept(/* voterIndex= */ 1));
 
-    sendMessage(observeCommitAndBreak("written", /* brokenVersion= */ 1), abandon);
-
-    assertViolation("two_decisions", observeCommitAndBreak("written", 2), abandon);
-    assertViolation("two_decisions", observeCommitAndBreak("read", 1), abandon);
+    assertViolation("two_decisions", invariant, createOutcome(/* attemptId= */ 1, 0));
   }
 
   @Test
@@ -203,39 +196,6 @@ class InvariantTest {
         Row.newBuilder().addRegisters(register).build().toByteString());
 
     assertThatCode(() -> sendMessage(invariant, accept)).doesNotThrowAnyException();
-  }
-
-  /** The chosen COMMIT replaces version 1 of the key "written". */
-  private MessageObserver observeCommitAndBreak(String brokenKey, long brokenVersion) {
-    MessageObserver invariant = new DecisionInvariant(key -> false);
-    KeyChange.Builder write =
-        KeyChange.newBuilder()
-            .setKey(Keys.encodeKey("written"))
-            .setChange(
-                Change.newBuilder().setReplace(Change.Replace.newBuilder().setExpectedVersion(1)));
-    RegisterRequest.Builder proposal =
-        RegisterRequest.newBuilder()
-            .setTransactionId(ID)
-            .setAttemptId(1)
-            .setProposal(Proposal.newBuilder().addWrites(write));
-    sendMessage(invariant, Message.newBuilder().setRegisterRequest(proposal));
-    Register.Builder register =
-        Register.newBuilder()
-            .setAttemptId(1)
-            .setLockBreak(
-                LockBreak.newBuilder().setTransactionId(ID).setBrokenVersion(brokenVersion));
-    BreakRequest.Builder request =
-        BreakRequest.newBuilder().setKey(Keys.encodeKey(brokenKey)).setRegister(register);
-    sendMessage(invariant, Message.newBuilder().setBreakRequest(request));
-    for (int voterIndex = 0; voterIndex < 2; voterIndex++) {
-      RegisterReply.Builder accept =
-          createAccept(voterIndex).getRegisterReply().toBuilder().addWriteIds(1);
-      sendMessage(invariant, Message.newBuilder().setRegisterReply(accept));
-      BreakReply.Builder reply =
-          BreakReply.newBuilder().setVoter(accept.getVoter()).setRegister(register);
-      sendMessage(invariant, Message.newBuilder().setBreakReply(reply));
-    }
-    return invariant;
   }
 
   private void sendMessage(MessageObserver invariant, Message.Builder message) {

@@ -26,11 +26,6 @@ class RandomLockBreakTest {
           .isFalse();
       result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
     }
-    assertThat(totals)
-        .containsKeys(
-            "locks_broken",
-            "locks_kept",
-            "broken_commits_abandoned",
-            "renounced_commits_abandoned");
+    assertThat(totals).containsKeys("locks_broken", "locks_kept");
   }
 }

@@ -1,0 +1,104 @@
+package org.quorate.testkit.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.quorate.protocol.Ballots;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.wire.KeyChange;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.network.MessageObserver;
+import org.quorate.testkit.simulation.network.SimulatedHost;
+
+/**
+ * Gives the decision owners the register that an earlier release would have stored for the next
+ * attempt with read-locked writes: an accepted COMMIT that carries them. Owners take such writes
+ * only at a recovery's ballot, which later recoveries treat like the coordinator's.
+ */
+final class CarriedProposal implements MessageObserver {
+  private final SimulatedCluster cluster;
+  private final SimulatedClient injector;
+  private final Map<ByteString, KeyChange> writesByKey = new HashMap<>();
+  private final UnaryOperator<KeyChange> writeEditor;
+  private long attemptId;
+
+  private CarriedProposal(SimulatedCluster cluster, UnaryOperator<KeyChange> writeEditor) {
+    this.writeEditor = writeEditor;
+    this.cluster = cluster;
+    this.injector = cluster.addClient();
+  }
+
+  /** Replaces the next such proposal, whose keys must all be read-locked. */
+  static void replaceNextProposal(SimulatedCluster cluster) {
+    replaceNextProposal(cluster, UnaryOperator.identity());
+  }
+
+  static void replaceNextProposal(SimulatedCluster cluster, UnaryOperator<KeyChange> writeEditor) {
+    CarriedProposal replacement = new CarriedProposal(cluster, writeEditor);
+    cluster.getNetwork().addObserver(replacement);
+    cluster.dropMessages(envelope -> replacement.isReplaced(envelope.message()));
+  }
+
+  /** Returns {@code request} as a recovery delivers it. */
+  static LockRequest toDelivery(LockRequest request) {
+    LockRequest.Builder delivery = request.toBuilder().clearBackups().clearEntries();
+    request
+        .getEntriesList()
+        .forEach(entry -> delivery.addEntries(entry.toBuilder().setMode(LockRequest.Mode.WRITE)));
+    return delivery.build();
+  }
+
+  @Override
+  public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
+    LockRequest request = message.getLockRequest();
+    for (LockRequest.Entry entry : request.getEntriesList()) {
+      if (entry.getMode() == LockRequest.Mode.UPGRADE
+          && (attemptId == 0 || attemptId == request.getAttemptId())) {
+        attemptId = request.getAttemptId();
+        writesByKey.put(
+            entry.getKey(),
+            KeyChange.newBuilder()
+                .setKey(entry.getKey())
+                .setChange(entry.getChange())
+                .setLockOrigin(entry.getLockOrigin())
+                .build());
+      }
+    }
+    if (isReplaced(message)
+        && message.getRegisterRequest().getProposal().getConditionsCount() > 0) {
+      Message.Builder replacement =
+          message.toBuilder().setRegisterRequest(addWrites(message.getRegisterRequest()));
+      cluster
+          .getQueue()
+          .scheduleMillis(
+              0,
+              () ->
+                  injector.execute(
+                      () -> injector.getSession().getContext().send(recipient, replacement)));
+    }
+  }
+
+  private boolean isReplaced(Message message) {
+    RegisterRequest request = message.getRegisterRequest();
+    return request.hasProposal()
+        && request.getAttemptId() == attemptId
+        && !Ballots.isRecovery(request.getBallot());
+  }
+
+  private RegisterRequest.Builder addWrites(RegisterRequest request) {
+    Proposal.Builder proposal =
+        request.getProposal().toBuilder().clearConditions().setPromiseEpoch(request.getEpoch());
+    for (Proposal.Condition condition : request.getProposal().getConditionsList()) {
+      proposal.addWrites(writeEditor.apply(requireNonNull(writesByKey.get(condition.getKey()))));
+    }
+    return request.toBuilder().setBallot(Ballots.FIRST_RECOVERY).setProposal(proposal);
+  }
+}
