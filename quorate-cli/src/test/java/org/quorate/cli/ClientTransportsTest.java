@@ -72,7 +72,7 @@ class ClientTransportsTest {
           .containsPattern("\ntotal \\d+ ms, route .*, attempts [1-9]");
       assertThat(runCommand(invite, "time" + options, 0).output()).contains("time_ms");
       assertThat(runCommand(cluster.getInvite(), "status --json", 0).output())
-          .contains("\"release\":\"" + Release.VERSION + "\",\"wire_version\":5");
+          .contains("\"release\":\"" + Release.VERSION + "\",\"wire_version\":6");
     }
   }
 
@@ -102,14 +102,14 @@ class ClientTransportsTest {
       assertThat(
               runCommand(invite.withBootstrapAddresses(addresses), command + " --json", 5).output())
           .isEqualToIgnoringNewLines(
-              "{\"error\":\"incompatible_version\",\"local_wire_version\":5,\"remote_wire_version\":9}");
+              "{\"error\":\"incompatible_version\",\"local_wire_version\":6,\"remote_wire_version\":9}");
     }
   }
 
   @Test
   void printsReleaseCommitAndWireVersion() {
     assertThat(CommandResult.runCommand("--version").output())
-        .matches("quorate [0-9.]+ \\(commit \\w+, wire 5\\)\\R");
+        .matches("quorate [0-9.]+ \\(commit \\w+, wire 6\\)\\R");
   }
 
   private CommandResult runCommand(Invite invite, String command, int expectedExitCode)

@@ -165,21 +165,21 @@ class HomeNodeTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 Membership.createClient(invite),
                 new Counters(),
-                TransportOptions.DEFAULT.withWireVersion(6));
+                TransportOptions.DEFAULT.withWireVersion(7));
         QuorateClient client =
             QuorateClient.connect(
                 invite.withBootstrapAddresses(List.of(newerNode.getLocalPeer().formatAddress())),
                 options)) {
       newerNode.start((sender, message) -> {});
       String expected =
-          "uses wire version 6, and this process uses version 5: upgrade this process";
+          "uses wire version 7, and this process uses version 6: upgrade this process";
 
       assertThatThrownBy(() -> client.getRecord("a")).hasMessageContaining(expected);
       assertThatThrownBy(() -> client.runTransaction(transaction -> transaction.put("a", "1")))
           .isInstanceOf(IncompatibleVersionException.class)
           .hasMessageContaining(expected);
       assertThat(newerNode.findVersionMismatch())
-          .contains("127.0.0.7:", "version 5, and this process uses version 6: upgrade that peer");
+          .contains("127.0.0.7:", "version 6, and this process uses version 7: upgrade that peer");
     }
   }
 
