@@ -29,8 +29,8 @@ class ResumedOwnerScenarioTest extends Scenario {
     cluster.getNodes().forEach(SimulatedNode::restart);
     awaitPhase(epoch + 1, RolePhase.ROLE_JOINING, nodeC);
     cluster.isolatePeers(List.of(nodeC));
-    dropMessages(ELECTION);
     awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+    dropMessages(ELECTION);
     runSeconds(5);
     stopAfterServing(nodeC, epoch, getStoredRecord(nodeC, KEY));
     nodeA.crash();
@@ -59,6 +59,8 @@ class ResumedOwnerScenarioTest extends Scenario {
     DiskImage imageB = nodeB.captureDisk();
     elections.remove();
     awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA, nodeB, nodeC);
+    // Until C knows that the successor is active, it lets no owner retire the epoch.
+    waitUntil(() -> nodeC.getStatus().getRolesCount() == 1);
     nodeA.rollBackDisk(imageA);
     nodeB.rollBackDisk(imageB);
 
