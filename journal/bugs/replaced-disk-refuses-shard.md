@@ -11,8 +11,8 @@ later the shard still had 2 of 3 owners. Neither the log nor `status` gave a rea
 `status` warns of it.
 
 **Failed attempt.** Exempting only repairs left real processes failing: the first request, 2 s after the start,
-was not marked as a repair, and a refusal declines all shards for 10 minutes. With 7 owners that can still
-happen. No test forces this order.
+was not marked as a repair, and a refusal declines all shards for 10 minutes. With 7 owners that was
+[another bug](replaced-disk-declines-ten-minutes.md).
 
 **Cost.** A repair can take a node above its limit, where it refuses new data and asks to be replaced.
 

@@ -179,17 +179,19 @@ public final class CopyManager {
     // and a small network may offer a replaced disk its shard before it detects the failure.
     boolean isNeeded =
         request.getIsRepair() || request.getSource().getIncarnationsCount() < Shards.OWNER_COUNT;
-    long requiredBytes = missingBytes + (isNeeded ? 0 : missingBytes / 4);
-    boolean fits = context.store().reserveRoom(requiredBytes);
-    if (!fits) {
+    if (context.store().reserveRoom(missingBytes + (isNeeded ? 0 : missingBytes / 4))) {
+      return true;
+    }
+    context.peer().countEvent("copies_refused_for_space");
+    // A node that lacks only the margin stays a candidate, because a repair may need it.
+    if (isNeeded || !context.store().hasRoomFor(missingBytes)) {
       LOGGER.warn(
           "Refused a copy of shard \"{}\", because {} more bytes would exceed the disk limit",
           Shards.formatPrefix(id.shard()),
-          requiredBytes);
-      context.peer().countEvent("copies_refused_for_space");
+          missingBytes);
       context.availability().declineShards();
     }
-    return fits;
+    return false;
   }
 
   /**

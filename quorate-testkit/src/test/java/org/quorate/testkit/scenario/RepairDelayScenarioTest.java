@@ -176,6 +176,34 @@ class RepairDelayScenarioTest extends Scenario {
     assertThat(nodeC.getStatus().getWarningsList()).anyMatch(text -> text.contains("--disk-limit"));
   }
 
+  /** The spare is closer than an owner, and the shard fits its limit only without the margin. */
+  @Test
+  void repairsOntoNodeThatHasRefusedMoveForMargin() {
+    startCluster(7);
+    installLargeRecords(50);
+    SimulatedNode spare = addSpareThatRefusesMove(470_000);
+
+    nodeC.crash();
+    runSeconds(120);
+
+    assertThat(cluster.getOwners(KEY)).contains(spare).hasSize(7);
+  }
+
+  private SimulatedNode addSpareThatRefusesMove(long diskLimitBytes) {
+    for (int attemptCount = 0; attemptCount < 20; attemptCount++) {
+      SimulatedNode spare = cluster.addNode();
+      spare.getStorage().setDiskLimitBytes(diskLimitBytes);
+      if (cluster.pollUntil(
+          () -> getCount(spare, "copies_refused_for_space") > 0,
+          Duration.ofSeconds(1),
+          Duration.ofMinutes(15))) {
+        return spare;
+      }
+      spare.crash();
+    }
+    throw new AssertionError("none of 20 new nodes was offered the shard");
+  }
+
   @Test
   void rejoinsAfterRestartWhileOtherOwnerRefusesShard() {
     replaceDiskOfNodeC(5, 390_000);
