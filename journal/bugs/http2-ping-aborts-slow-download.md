@@ -6,6 +6,6 @@
 
 **Cause.** Inferred from the timing: the client pings every 8 s, and the reply waits behind the response. OkHttp then fails the connection, although data keeps arriving.
 
-**Fix to try.** Detect a dead connection by the time since its last byte.
+**Fix to try.** Detect a dead connection by the time since its last byte. Without pings, or with HTTP/1.1 alone, a call to an only gateway would wait on a dead connection until its timeout.
 
-**Test.** None. It needs an HTTP/2 proxy and a shaped link, and the tests have neither.
+**Test.** `DeploymentTest#keepsHttp2ConnectionDuringSlowDownload`, an expected failure, with nginx behind a relay of 8 KiB/s.

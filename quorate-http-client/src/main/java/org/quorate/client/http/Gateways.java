@@ -52,7 +52,9 @@ final class Gateways {
 
   private final List<HttpUrl> urls;
   private final String invite;
-  private final OkHttpClient http;
+
+  /** A change of networks replaces it, together with its connection pool. */
+  private volatile OkHttpClient http;
 
   /** The gateway that answered last. */
   private volatile int preferredIndex;
@@ -80,9 +82,7 @@ final class Gateways {
     http =
         new OkHttpClient.Builder()
             .dispatcher(dispatcher)
-            .connectionPool(
-                new ConnectionPool(
-                    MAX_IDLE_CONNECTION_COUNT, IDLE_CONNECTION_SECONDS, TimeUnit.SECONDS))
+            .connectionPool(createConnectionPool())
             .connectionSpecs(
                 ImmutableSet.copyOf(
                         Lists.transform(
@@ -100,6 +100,10 @@ final class Gateways {
             .readTimeout(0, TimeUnit.MILLISECONDS)
             .writeTimeout(0, TimeUnit.MILLISECONDS)
             .build();
+  }
+
+  private static ConnectionPool createConnectionPool() {
+    return new ConnectionPool(MAX_IDLE_CONNECTION_COUNT, IDLE_CONNECTION_SECONDS, TimeUnit.SECONDS);
   }
 
   private static HttpUrl parseUrl(URI gateway) {
@@ -200,10 +204,13 @@ final class Gateways {
   }
 
   /** Closes every connection. The requests and watches on them start over. */
-  void closeConnections() {
-    http.dispatcher().cancelAll();
+  synchronized void closeConnections() {
+    OkHttpClient previous = http;
+    // A pool evicts no connection whose cancelled call is still open, and would reuse it.
+    http = previous.newBuilder().connectionPool(createConnectionPool()).build();
+    previous.dispatcher().cancelAll();
     // Closing a TLS connection writes to it, which Android forbids on its main thread.
-    WORKERS.execute(http.connectionPool()::evictAll);
+    WORKERS.execute(previous.connectionPool()::evictAll);
   }
 
   boolean isClosed() {

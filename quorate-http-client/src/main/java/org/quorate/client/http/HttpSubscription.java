@@ -108,15 +108,15 @@ final class HttpSubscription implements ClientTransport.Subscription {
   }
 
   private void readStreams() {
-    OkHttpClient http =
-        gateways
-            .getHttp()
-            .newBuilder()
-            .readTimeout(IDLE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-            .build();
     GatewayRequest request =
         new GatewayRequest("POST", "watch?states=true", ApiJson.encodeKeys(keys));
     for (int index = gateways.getPreferredIndex(); ; index = (index + 1) % gateways.getCount()) {
+      OkHttpClient http =
+          gateways
+              .getHttp()
+              .newBuilder()
+              .readTimeout(IDLE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+              .build();
       Call next = http.newCall(gateways.createRequest(index, request));
       call = next;
       if (hasEnded()) {

@@ -19,14 +19,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import okhttp3.Protocol;
+import okhttp3.Request;
+import okhttp3.Response;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.RestoreSystemProperties;
 import org.quorate.api.Invite;
 import org.quorate.api.Limits;
@@ -36,6 +41,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.RecordClient;
 import org.quorate.client.UnavailableException;
+import org.quorate.testing.KnownBugError;
 
 /** The client against real gateway and nginx processes. */
 @Tag("slow")
@@ -123,16 +129,62 @@ class DeploymentTest extends NetworkTest {
   @Test
   @RestoreSystemProperties
   void replacesHttp2ConnectionThatDropsEveryPacket() throws Exception {
-    URI url = startNginx();
-    trustCertificate();
-    network.connectHttp(network.invite, url).getNetworkTime();
-    TcpRelay relay = network.addResource(new TcpRelay(url));
+    TcpRelay relay = startNginxBehindRelay();
     RecordClient client = network.connectHttp(network.invite, relay.getUrl());
     client.getNetworkTime();
 
     relay.holdOpenConnections();
 
     assertThat(client.withTimeout(Duration.ofSeconds(40)).getRecord("a").isPresent()).isFalse();
+  }
+
+  /** The open response stands for a watch whose thread has not released its call yet. */
+  @Test
+  @RestoreSystemProperties
+  void replacesHttp2ConnectionWithOpenResponseAfterNetworkChange() throws Exception {
+    TcpRelay relay = startNginxBehindRelay();
+    Gateways gateways = new Gateways(List.of(relay.getUrl()), network.invite.encode());
+    network.addResource(gateways::close);
+    Request request =
+        gateways.createRequest(
+            0, new GatewayRequest("POST", "watch", ApiJson.encodeKeys(List.of("a"))));
+
+    try (Response watch = gateways.getHttp().newCall(request).execute()) {
+      assertThat(watch.protocol()).isEqualTo(Protocol.HTTP_2);
+      gateways.closeConnections();
+      gateways.getHttp().newCall(request).execute().close();
+    }
+
+    assertThat(relay.getConnectionCount()).isEqualTo(2);
+  }
+
+  /** The download takes 32 s, and the reply to the first ping is behind it. */
+  @Test
+  @RestoreSystemProperties
+  @ExpectedToFail(value = "http2-ping-aborts-slow-download", withExceptions = KnownBugError.class)
+  void keepsHttp2ConnectionDuringSlowDownload() throws Exception {
+    TcpRelay relay = startNginxBehindRelay();
+    relay.limitResponseRate(8_192);
+    String value = "x".repeat(Limits.MAX_VALUE_BYTES);
+    putValue("large", value);
+    RecordClient client =
+        network.connectHttp(network.invite, relay.getUrl()).withTimeout(Duration.ofSeconds(90));
+
+    var read = CompletableFuture.supplyAsync(() -> client.getRecord("large"), Gateways.WORKERS);
+    while (!read.isDone()) {
+      KnownBugError.throwIf(relay.getConnectionCount() > 1);
+      Thread.sleep(100);
+    }
+
+    assertThat(read.get().getString()).isEqualTo(value);
+  }
+
+  /** Returns a relay without connections, once nginx answers. */
+  private TcpRelay startNginxBehindRelay() throws Exception {
+    URI url = startNginx();
+    trustCertificate();
+    network.connectHttp(network.invite, url).getNetworkTime();
+    return network.addResource(new TcpRelay(url));
   }
 
   private URI startNginx() throws Exception {

@@ -1,6 +1,9 @@
 package org.quorate.client.http;
 
+import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -10,15 +13,19 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Forwards connections to a server on loopback, and can delay or hold what its clients send. */
 final class TcpRelay implements AutoCloseable {
+  private static final int QUEUE_BYTES = 4 << 20;
+
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Socket> clients = new CopyOnWriteArrayList<>();
   private final URI target;
   private volatile int heldConnectionCount;
   private volatile Duration delay = Duration.ZERO;
+  private volatile @Nullable RateLimiter responseLimiter;
 
   TcpRelay(URI target) throws IOException {
     this.target = target;
@@ -42,6 +49,15 @@ final class TcpRelay implements AutoCloseable {
     this.delay = delay;
   }
 
+  /** Queues the responses of later connections, and forwards them at {@code bytesPerSecond}. */
+  void limitResponseRate(int bytesPerSecond) {
+    responseLimiter = RateLimiter.create(bytesPerSecond);
+  }
+
+  int getConnectionCount() {
+    return clients.size();
+  }
+
   @Override
   public void close() throws IOException {
     listener.close();
@@ -57,9 +73,27 @@ final class TcpRelay implements AutoCloseable {
       int index = clients.size();
       clients.add(client);
       Socket server = new Socket(target.getHost(), target.getPort());
-      threads.submit(() -> server.getInputStream().transferTo(client.getOutputStream()));
+      threads.submit(() -> forwardResponses(server, client));
       threads.submit(() -> forwardRequests(index, client, server));
     }
+  }
+
+  private long forwardResponses(Socket server, Socket client) throws IOException {
+    RateLimiter limiter = responseLimiter;
+    if (limiter == null) {
+      return server.getInputStream().transferTo(client.getOutputStream());
+    }
+    PipedOutputStream queueInput = new PipedOutputStream();
+    PipedInputStream queue = new PipedInputStream(queueInput, QUEUE_BYTES);
+    threads.submit(() -> server.getInputStream().transferTo(queueInput));
+    byte[] buffer = new byte[8_192];
+    long byteCount = 0;
+    for (int length = queue.read(buffer); length >= 0; length = queue.read(buffer)) {
+      limiter.acquire(length);
+      client.getOutputStream().write(buffer, 0, length);
+      byteCount += length;
+    }
+    return byteCount;
   }
 
   private Void forwardRequests(int index, Socket client, Socket server) throws Exception {
