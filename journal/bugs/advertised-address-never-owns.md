@@ -6,6 +6,6 @@
 
 **Cause.** By reading: `ProbeService` probes only a target on the sender's own IP address, so that a mistaken advertised address directs no datagrams at an unrelated host. The node therefore never counts as reachable. The control, in which each router uses one address, passes.
 
-**Fix to try.** Probe another address too, at a low rate and with no more bytes than the request has.
+**Fix to try.** Probe another address too, at a low rate and with no more bytes than the request has. That gives up `EligibilityTest#sendsNoProbeToAnotherHostThanTheRequester`: a peer gets the same request from a node with a mistaken address.
 
-**Test.** None. It needs network namespaces with address translation, and a simulated host has one address.
+**Test.** `EligibilityTest#reachesNodeThatSendsFromAnotherAddressThanItAdvertises`, an expected failure.

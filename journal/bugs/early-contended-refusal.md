@@ -19,6 +19,7 @@ At 1115d05e one run refused none.
 
 The same load ran on 7 simulated nodes with delays of 50 to 300 ms, with two seeds for each CPU slowdown. At slowdowns of 1, 4 and 8, all 60 calls committed, in up to 15 s.
 At 14, where 6 and 17% of the adds did not commit either, 7 of 20 were refused. None of those was early: they ended after 15 to 18 s, and their clients' last queue position was 1.
-So the simulator shows timeouts on saturated nodes, but no wrong estimate of the queue. No test covers it.
+So the simulator shows timeouts on saturated nodes, but no wrong estimate of the queue.
+`SaturatedOwnerScenarioTest#functionsCommitAmongAddsOnSlowOwners` is an expected failure at a slowdown of 20. There the functions all commit if the same adds go to distinct keys.
 
 **Open conditions.** A function reads and writes a key that gets a steady stream of guarded updates. On saturated processors it is sometimes refused.

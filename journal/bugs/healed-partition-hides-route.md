@@ -19,8 +19,8 @@ tried failed peers every 30 s, with four transmissions within about a second.
 **Its fix.** Those four transmissions are now 7.5 s apart, so their number is the same. An interval of 8 s would have nearly quadrupled them in every network that has
 ever lost a node, and was not built.
 
-**What is left.** A node with six or more peers tries one missing address in each interval, so many lost nodes can delay the contact. That is from the source:
-a scenario with 8 nodes and 40 lost ones did not show it on five seeds; in the one that was traced, the isolated node still got heartbeats.
+**What is left.** A node with six or more peers tries one missing address in each interval, so many lost nodes can delay the contact.
+`IsolatedSpareScenarioTest#readsThroughSpareWhosePeersMissManyAddresses` is an expected failure: with 40 lost nodes, a read that starts 8 s after the partition has ended fails.
 A client that has seen the outage can also fail one more call while its nodes make contact.
 
 **Tests.** `readsThroughSparesThatKnowAddressOfOwner` and `readsThroughSpareThatKnowsNoAddress` in `IsolatedSpareScenarioTest`, and their mutations.

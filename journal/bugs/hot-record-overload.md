@@ -8,4 +8,5 @@
 
 **Fix to try.** Profile that run.
 
-**Test.** None. It depends on the speed of real processors.
+**Test.** `SaturatedOwnerScenarioTest#oneRecordTakesAsManyAddsAsDistinctRecords`, an expected failure. Seven simulated owners at a CPU slowdown of 16 commit every one of 100 adds a second to distinct records,
+and 59 to 66% of as many to one record (six seeds). So an add costs more the more are pending on its record. In single runs, the one record took every add at a slowdown of 8, and 92% at 11.

@@ -11,4 +11,4 @@ It stays out as a copy of its own address until an operator confirms it, as its 
 
 **Fix to try.** Ask a peer for the public address first, and join if it is the recorded one.
 
-**Test.** None. It needs address translation, which tells the two cases apart.
+**Test.** `CloneGuardTest#copyAtPublicAddressOfOriginalJoinsBehindNat`, an expected failure, with a relay as the NAT.

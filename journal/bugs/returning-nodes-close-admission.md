@@ -5,4 +5,6 @@ None did on 400 lightly loaded nodes, or when no shard was lost.
 
 The nodes' message cost grows to three times the normal one during the outage, and peaks at nearly four times just after it. Copies are little of that peak.
 Most of the excess is reads of receipts, route lookups and questions about overdue locks: every owner of every record of an open ID sends its own.
-[One probe for each shard](../renunciation.md#two-more-changes) halved the reads. No test shows it.
+[One probe for each shard](../renunciation.md#two-more-changes) halved the reads.
+
+**Test.** `SaturatedOwnerScenarioTest#bookingsCommitTenSecondsAfterKilledNodesReturn`, an expected failure: 8 of 24 slow nodes are down for 30 s. On six seeds, 15 to 51% of the bookings from 10 to 20 s after the restart failed, and none before the kill.

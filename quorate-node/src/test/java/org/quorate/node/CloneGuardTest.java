@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Invite;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.OpenedStore;
@@ -23,6 +24,7 @@ import org.quorate.node.storage.TestFiles;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.StatusReply;
+import org.quorate.testing.KnownBugError;
 
 /** A copy of a node's directory that starts at another address, without an adoption. */
 @Timeout(120)
@@ -95,19 +97,47 @@ class CloneGuardTest {
   void copyAtLocalAddressOfOriginalStaysOutBehindNat() throws Exception {
     Peer local = startNode("original").getPeer();
     nodes.get(nodes.size() - 1).close();
-    Peer learned = new Peer(local.publicKey(), new InetSocketAddress("127.0.0.1", 1));
-    try (DataDirectory directory = DataDirectory.lockDirectory(root.resolve("original"));
+    recordAddress("original", new Peer(local.publicKey(), new InetSocketAddress("127.0.0.1", 1)));
+    TestFiles.copyDirectory(root.resolve("original"), root.resolve("second"));
+
+    assertThat(joinsNetwork("second")).isFalse();
+  }
+
+  /** Unlike that copy, this one reaches its peer from the public address that its store has. */
+  @Test
+  @ExpectedToFail(
+      value = "replaced-disk-behind-nat-stays-out",
+      withExceptions = KnownBugError.class)
+  void copyAtPublicAddressOfOriginalJoinsBehindNat() throws Exception {
+    try (NatRelay nat = new NatRelay()) {
+      NodeConfig.Builder peer = configureNode("peer").setAdvertiseAddress(nat.getPeerAddress());
+      invite = QuorateNode.createSingleNodeNetwork(peer.build());
+      nodes.add(QuorateNode.start(peer.setInvite(invite).build()));
+      String peerPort = Files.readString(root.resolve("peer/port")).strip();
+      nat.start(new InetSocketAddress("127.0.0.1", Integer.parseInt(peerPort)));
+      ByteString publicKey;
+      try (QuorateNode node = startNode("home")) {
+        waitForStatus(node, status -> status.getRoutingEntryCount() > 0);
+        publicKey = node.getPeer().publicKey();
+      }
+      recordAddress("home", new Peer(publicKey, nat.getPublicAddress()));
+      Files.move(root.resolve("home"), root.resolve("backup"));
+      TestFiles.copyDirectory(root.resolve("backup"), root.resolve("home"));
+
+      KnownBugError.throwIf(!joinsNetwork("home"));
+    }
+  }
+
+  private void recordAddress(String name, Peer learned) throws Exception {
+    try (DataDirectory directory = DataDirectory.lockDirectory(root.resolve(name));
         NodeRuntime runtime = new NodeRuntime(directory)) {
-      OpenedStore store = runtime.openStore(invite, configureNode("original").build().storeOptions);
+      OpenedStore store = runtime.openStore(invite, configureNode(name).build().storeOptions);
       ByteString value = PeerInfo.newBuilder().setPeer(learned.encode()).build().toByteString();
       runtime.commitWrites(
           store,
           () -> store.getStorage().put(CloneGuard.ADDRESS_KEY, value),
           QuorateNode.COMMIT_TIMEOUT);
     }
-    TestFiles.copyDirectory(root.resolve("original"), root.resolve("second"));
-
-    assertThat(joinsNetwork("second")).isFalse();
   }
 
   private void confirmCopy() throws IOException {

@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReachabilityRequest;
+import org.quorate.testing.KnownBugError;
 
 @Tag("slow")
 class EligibilityTest {
@@ -84,6 +86,21 @@ class EligibilityTest {
             "--advertise",
             node.peer.formatAddress(),
             new Peer(node.peer.publicKey(), node.address).formatAddress());
+  }
+
+  @Test
+  @ExpectedToFail(value = "advertised-address-never-owns", withExceptions = KnownBugError.class)
+  void reachesNodeThatSendsFromAnotherAddressThanItAdvertises() {
+    FakeNode founder = overlay.startNetwork(3, 1_000);
+    FakeNode node = overlay.createNode();
+    node.address = overlay.createAddress();
+    overlay.forwardAddress(node.peer.address(), node);
+    overlay.startNode(node, founder);
+
+    overlay.runFor(300_000);
+
+    assertThat(node.getDht().countRoutingEntries()).isEqualTo(3);
+    KnownBugError.throwIf(!node.getDht().getSelf().getEligible());
   }
 
   @Test

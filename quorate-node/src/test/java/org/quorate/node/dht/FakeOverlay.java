@@ -109,6 +109,11 @@ final class FakeOverlay {
     return founder;
   }
 
+  /** Also delivers the datagrams for {@code address} to {@code node}, as a forwarded port does. */
+  void forwardAddress(InetSocketAddress address, FakeNode node) {
+    nodesByAddress.put(address, node);
+  }
+
   void stopNode(FakeNode node) {
     node.running = false;
     liveNodes.remove(node);
