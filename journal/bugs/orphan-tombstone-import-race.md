@@ -12,7 +12,9 @@ Found by reading; [orphan tombstones](orphan-tombstones.md) listed it as a limit
 
 **Left.** A read still shows a key as never written if only its orphan exists. The hash does not reveal the key's position, so only a second read of every absent key with `/~/` could find it.
 
-If 0.3.0 was interrupted between the two transactions, one import with both the record and its later deletion skips the deletion, and names the key. It selects only the last line, so nothing retires the orphan.
-A Java import of 0.3.0 applied both. Importing the two lines separately works. No fix was tried; `PartitionUpgradeTest#singleImportDeletesRecordAfterInterruption` is expected to fail.
+No value is wrong, and imports and exports have the right version. In a restored network the key reads with the floor as its version, which is above the deletion's.
+
+**After an interruption of 0.3.0** between the two transactions, one import with both the record and its later deletion skipped the deletion. It selected only the last line, so nothing retired the orphan.
+A superseded line now retires the orphan that its row includes, for one more read of each 64 such lines with `/~/` (`PartitionUpgradeTest#singleImportDeletesRecordAfterInterruption`, with a mutation).
 
 **Tests.** `OrphanTombstoneExportTest#noSnapshotHasImportedRecordBesideItsOrphan` and `importReplacesOrphansOfFullBatches`. `readShowsVersionOfImportedDeletion` is expected to fail.

@@ -1,11 +1,20 @@
-# A repeated import of an increment under a prefix deletes a later commit
+# A repeated import of an increment under a prefix deleted a later commit
 
-**Open.** Found by an independent, model-run test.
+**Fixed.** Found by an independent, model-run test.
 
-**How it showed.** A key is created and deleted between a `--prefix` export and its increment. The target imports both and writes the key, which gets version 1 although the source had 2. Importing the increment again with `--overwrite-older` deletes it. Without a prefix the key gets version 3 and stays. e081b48a does the same.
+**How it showed.** A key is created and deleted between a `--prefix` export and its increment. The target imports both and writes the key, which gets version 1 although the source had 2. Importing the increment again with `--overwrite-older` deleted it.
 
-**Cause.** A deletion has only its key's hash. `ImportSelection.isUnderPrefix` ignores it unless a live record has that key, so the first import stores no tombstone.
+**Cause.** A deletion has only its key's hash. Without a record of that key it may be outside the prefix, so the first import stored nothing.
 
-**Fix to try.** Apply a hashed deletion only to a record that precedes the increment's first import.
+**Fix.** Such a deletion leaves an internal marker, named after its source network, prefix, hash and version (`DeletionMarkers`). `--overwrite-older` skips a marked deletion and names the key.
 
-**Test.** `ImportExportTest#repeatedIncrementOfPrefixKeepsLaterCommit` is expected to fail.
+| Rejected on paper | Why |
+|---|---|
+| A tombstone for every deletion, so that the later commit gets version 3 | A key outside the prefix would no longer be new: an expected version of 0 would fail, and another import would skip it. |
+| One marker for each export | A second export since the same base lists the deletion again. |
+| A marker without the prefix | An increment of `hold/` would suppress the same deletion in the increment of `item/`. |
+
+**Cost.** One tombstone for each unmatched deletion, as an increment without a prefix has, and one read for each 64 deletions. If an increment is imported before its base and again after it, its deletions are skipped and named.
+The key's versions still start at 1. An import by an earlier release has left no marker.
+
+**Tests.** `ImportExportTest#repeatedIncrementOfPrefixKeepsLaterCommit` and `deletionThatAnotherPrefixHasIgnoredAppliesUnderItsOwn`, each with a mutation.

@@ -24,6 +24,7 @@ or if the stored version is at most 2^32 above it. `lineThatEarlierImportHasNotR
 
 **Left.** A source whose versions pass the floor F between two imports still has its later line skipped and named; one import of both lines applies it. That includes a chain into a shard that a revival created empty. For a line outside an export, two histories are equal.
 In both, a key was imported with version 1 and then with F − 1, so it is stored at 2F − 1. The line F + 1 is the source's next one and must apply, or it is from an export between the two imports and must not.
+The same holds for a line in another network's export: that network is the source in one history, and has imported this network's export in the other.
 
 **Tests.** `RestoreTest#incrementAboveFloorReplacesRecordOfItsBase` and `laterLineOutsideExportReplacesRestoredRecord`, and `VersionFloorsTest#revivalKeepsOrderOfImportedVersionsAheadOfClock`.
 `RestoreTest#lineAboveFloorOutsideExportReplacesRestoredRecord` is expected to fail.

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
@@ -42,7 +41,6 @@ import org.quorate.gateway.json.RecordLineReader;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.TransactionIdTag;
-import org.quorate.testing.KnownBugError;
 
 /** The commands against embedded nodes on loopback. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -223,11 +221,10 @@ class ImportExportTest {
     assertThat(runCommand("import", invite, base.toString()).exitCode()).isZero();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "prefix-increment-drops-deletion-version",
-      withExceptions = KnownBugError.class)
-  void repeatedIncrementOfPrefixKeepsLaterCommit() throws IOException {
+  /** A second export since the same base lists the same deletion. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void repeatedIncrementOfPrefixKeepsLaterCommit(boolean exportsAgain) throws IOException {
     String source = startNetwork();
     String target = startNetwork();
     String full = directory.resolve("full.jsonl").toString();
@@ -241,13 +238,38 @@ class ImportExportTest {
             runCommand("export", source, "--since", full, changes),
             runCommand("import", target, full),
             runCommand("import", target, "--overwrite-older", changes),
-            runCommand("put", target, "email/eve", "later"),
-            runCommand("import", target, "--overwrite-older", changes));
+            runCommand("put", target, "email/eve", "later"));
+    if (exportsAgain) {
+      assertThat(runCommand("export", source, "--since", full, changes).exitCode()).isZero();
+    }
+
+    CommandResult repeated = runCommand("import", target, "--overwrite-older", changes);
 
     assertThat(results).allMatch(result -> result.exitCode() == ExitCodes.SUCCESS);
-    String record = runCommand("get", target, "email/eve").output();
-    KnownBugError.throwIf(record.contains("(absent)"));
-    assertThat(record).isEqualToNormalizingWhitespace("email/eve 3 later");
+    assertThat(runCommand("get", target, "email/eve").output()).endsWith("\tlater\n");
+    assertThat(repeated.errors()).contains("skipped key \"email/eve\"");
+    assertThat(runCommand("export", target).output()).doesNotContain("key_hash");
+    runCommand("import", target, "--overwrite", changes);
+    assertThat(runCommand("get", target, "email/eve").output()).contains("(absent)");
+  }
+
+  @Test
+  void deletionThatAnotherPrefixHasIgnoredAppliesUnderItsOwn() throws IOException {
+    String source = startNetwork();
+    String target = startNetwork();
+    runCommand("put", source, "item/saw", "old");
+    exportFile(source, 1, "--prefix=hold/");
+    exportFile(source, 2, "--prefix=item/");
+    runCommand("delete", source, "item/saw");
+    exportFile(source, 3, "--since", directory.resolve("1").toString());
+    exportFile(source, 4, "--since", directory.resolve("2").toString());
+
+    importConcatenation("command", target, "13", ImportMode.OVERWRITE_OLDER);
+    assertThat(runCommand("get", target, "item/saw").output()).isEqualTo("item/saw\t0\t(absent)\n");
+    importConcatenation("command", target, "2", ImportMode.CREATE);
+    importConcatenation("command", target, "4", ImportMode.OVERWRITE_OLDER);
+
+    assertThat(runCommand("get", target, "item/saw").output()).isEqualTo("item/saw\t2\t(absent)\n");
   }
 
   @Test

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.Invite;
 import org.quorate.api.Permission;
@@ -45,7 +44,6 @@ import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.Generations;
 import org.quorate.protocol.KeyLayout;
-import org.quorate.testing.KnownBugError;
 
 /** A store and a chain of exports of commit a37714e0, whose keys contain {@code /~/}. */
 @Tag("slow")
@@ -202,7 +200,6 @@ class PartitionUpgradeTest {
 
   /** Only the deletion is selected, and the sum of the record and its orphan has version 5. */
   @Test
-  @ExpectedToFail(value = "orphan-tombstone-import-race", withExceptions = KnownBugError.class)
   void singleImportDeletesRecordAfterInterruption() throws IOException {
     String key = "item/~/early";
     List<Map.Entry<String, VersionedValue>> records = interruptImport(key);
@@ -211,9 +208,8 @@ class PartitionUpgradeTest {
     client.importRecords(
         records.iterator(), ImportMode.OVERWRITE_OLDER, counts -> {}, skippedKeys::add);
 
-    VersionedValue record = client.getRecord(key);
-    KnownBugError.throwIf(record.equals(createRecord(3, "3")) && skippedKeys.equals(List.of(key)));
-    assertThat(record).isEqualTo(createRecord(4, null));
+    assertThat(client.getRecord(key)).isEqualTo(createRecord(4, null));
+    assertThat(skippedKeys).isEmpty();
   }
 
   /** Writes {@code key} beside its orphan, and returns that record and its later deletion. */

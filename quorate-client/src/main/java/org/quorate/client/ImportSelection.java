@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -24,6 +26,8 @@ import org.quorate.api.HashedKeys;
 import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Partitions;
+import org.quorate.protocol.bulk.ExportOrigin;
 
 /**
  * Validates the input of an import, and selects one record for each key. It holds 8 bytes for each
@@ -95,12 +99,8 @@ final class ImportSelection {
   /** Returns the records that apply, and passes each other one to {@code listener}. */
   Iterator<Map.Entry<String, VersionedValue>> iterateRecords(
       OperatorCalls.IgnoredRecordListener listener) {
-    Cursor cursor = new Cursor();
-    return new AbstractIterator<>() {
-      @Override
-      protected Map.@Nullable Entry<String, VersionedValue> computeNext() {
-        while (cursor.hasNext()) {
-          Map.Entry<String, VersionedValue> record = cursor.readRecord();
+    return iterateMappedRecords(
+        (cursor, record) -> {
           String key = record.getKey();
           Candidate selected =
               candidatesByHash.isEmpty() ? null : candidatesByHash.get(computeHash(key));
@@ -113,6 +113,54 @@ final class ImportSelection {
             return Maps.immutableEntry(selected.key(), record.getValue());
           } else {
             listener.handleIgnoredRecord(key, /* isRepeated= */ true);
+          }
+          return null;
+        });
+  }
+
+  /** Returns the hashed deletions of the exports that have a prefix. */
+  Iterator<DeletionMarkers.Deletion> iteratePrefixDeletions() {
+    if (sortedHashesByPrefix.isEmpty()) {
+      return Collections.emptyIterator();
+    }
+    return iterateMappedRecords(
+        (cursor, record) ->
+            cursor.prefix.isEmpty() || !HashedKeys.isHashedKey(record.getKey())
+                ? null
+                : new DeletionMarkers.Deletion(
+                    record.getKey(),
+                    record.getValue().getVersion(),
+                    cursor.network,
+                    cursor.prefix,
+                    isUnderPrefix(record.getKey(), cursor.prefix)));
+  }
+
+  /** Returns the live records in partitions that another record of their key supersedes. */
+  Iterator<Map.Entry<String, VersionedValue>> iterateSupersededRecords() {
+    if (candidatesByHash.isEmpty()) {
+      return Collections.emptyIterator();
+    }
+    return iterateMappedRecords(
+        (cursor, record) -> {
+          Candidate selected =
+              record.getValue().isPresent() && record.getKey().contains(Partitions.SEPARATOR)
+                  ? candidatesByHash.get(computeHash(record.getKey()))
+                  : null;
+          return selected == null || selected.index() == cursor.recordCount ? null : record;
+        });
+  }
+
+  /** Returns the results of {@code mapper} that are not null. */
+  private <T> Iterator<T> iterateMappedRecords(
+      BiFunction<Cursor, Map.Entry<String, VersionedValue>, @Nullable T> mapper) {
+    Cursor cursor = new Cursor();
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable T computeNext() {
+        while (cursor.hasNext()) {
+          T result = mapper.apply(cursor, cursor.readRecord());
+          if (result != null) {
+            return result;
           }
         }
         return endOfData();
@@ -185,7 +233,7 @@ final class ImportSelection {
   }
 
   /** Returns the same hash for a key and for its hashed key in any layout. */
-  private static ByteString computeHash(String key) {
+  static ByteString computeHash(String key) {
     return Keys.computeKeyHash(Keys.encodeKey(key));
   }
 
@@ -199,6 +247,7 @@ final class ImportSelection {
     private final Iterator<ExportSummary> laterExports = exports.iterator();
     private long recordCount;
     private long exportEndCount;
+    private String network = "";
     private String prefix = "";
 
     boolean hasNext() {
@@ -209,6 +258,7 @@ final class ImportSelection {
       while (recordCount >= exportEndCount && laterExports.hasNext()) {
         ExportSummary export = laterExports.next();
         exportEndCount += export.recordCount();
+        network = ExportOrigin.parseNetwork(export.network());
         prefix = export.prefix();
       }
       recordCount++;

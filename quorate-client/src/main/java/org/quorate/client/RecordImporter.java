@@ -7,7 +7,9 @@ import com.google.common.base.Supplier;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -24,7 +26,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Limits;
@@ -90,6 +95,8 @@ final class RecordImporter {
   }
 
   private record BatchResult(int writtenCount, int unchangedCount, List<String> skippedKeys) {
+    static final BatchResult EMPTY = new BatchResult(0, 0, ImmutableList.of());
+
     BatchResult addResult(BatchResult other) {
       return new BatchResult(
           writtenCount + other.writtenCount,
@@ -121,6 +128,7 @@ final class RecordImporter {
   private final Supplier<ImportReadiness> skipReadiness =
       Suppliers.memoize(() -> runPreparation(ImportPreparation::checkForeignOutcomes));
   private final DeletionMatcher deletions = new DeletionMatcher();
+  private final DeletionMarkers markers = new DeletionMarkers();
   private long pendingBytes;
   private long batchCount;
   private ImportCounts counts = ImportCounts.ZERO;
@@ -171,12 +179,25 @@ final class RecordImporter {
     try {
       ImportSelection selection = new ImportSelection(input, exports, this::scanPrefix);
       RevocationImporter.importRevocations(connection, exports, timeoutMillis);
+      runBatches(
+          selection.iteratePrefixDeletions(),
+          DeletionMarkers.Deletion::computeMarkerKey,
+          deletion -> deletion.key().length(),
+          limit,
+          (client, batch) -> commitUncounted(client, () -> markers.readMarkers(client, batch)));
+      runItemBatches(
+          selection.iterateSupersededRecords(),
+          limit,
+          (client, batch) -> commitUncounted(client, () -> findMergedOrphans(client, batch)));
       Iterator<Map.Entry<String, VersionedValue>> records =
           selection.iterateRecords(ignoredRecordListener);
       while (records.hasNext()) {
-        writeRecords(deletions.deferDeletions(records), limit);
+        runItemBatches(deletions.deferDeletions(records), limit, this::importBatch);
         if (deletions.hasDeletions()) {
-          writeRecords(deletions.matchDeletions(selectWorker(), timeoutMillis).iterator(), limit);
+          runItemBatches(
+              deletions.matchDeletions(selectWorker(), timeoutMillis).iterator(),
+              limit,
+              this::importBatch);
         }
       }
       return counts;
@@ -184,11 +205,7 @@ final class RecordImporter {
       limit.close();
       // After a failure, the listener still learns about every batch that committed.
       for (PendingBatch batch : pendingBatches) {
-        reportResult(
-            batch
-                .result()
-                .exceptionally(failure -> new BatchResult(0, 0, ImmutableList.of()))
-                .join());
+        reportResult(batch.result().exceptionally(failure -> BatchResult.EMPTY).join());
       }
       workers.forEach(QuorateClient::close);
     }
@@ -202,25 +219,41 @@ final class RecordImporter {
             () -> {});
   }
 
-  private void writeRecords(
-      Iterator<Map.Entry<String, VersionedValue>> records, ImportWindow limit) {
-    while (records.hasNext()) {
-      List<Item> window = readWindow(records);
-      List<List<Item>> batches =
+  private void runItemBatches(
+      Iterator<Map.Entry<String, VersionedValue>> records,
+      ImportWindow limit,
+      BiFunction<QuorateClient, List<Item>, BatchResult> task) {
+    runBatches(
+        Iterators.transform(
+            records, record -> new Item(record.getKey(), record.getValue(), precedesFloors)),
+        Item::key,
+        Item::getSize,
+        limit,
+        task);
+  }
+
+  private <T> void runBatches(
+      Iterator<T> items,
+      Function<T, String> getKey,
+      ToIntFunction<T> getSize,
+      ImportWindow limit,
+      BiFunction<QuorateClient, List<T>, BatchResult> task) {
+    while (items.hasNext()) {
+      List<List<T>> batches =
           Batches.groupByPosition(
               connection.getLayout(),
-              window.iterator(),
-              Item::key,
-              Item::getSize,
+              readWindow(items, getSize).iterator(),
+              getKey,
+              getSize,
               ThreadLocalRandom.current());
-      for (List<Item> batch : batches) {
+      for (List<T> batch : batches) {
         waitForCapacity(limit.getBatchCount());
-        int byteCount = batch.stream().mapToInt(Item::getSize).sum();
+        int byteCount = batch.stream().mapToInt(getSize).sum();
         QuorateClient worker = selectWorker();
         pendingBytes += byteCount;
         pendingBatches.add(
             new PendingBatch(
-                AsyncCalls.supplyInBackground(() -> importBatch(worker, batch)), byteCount));
+                AsyncCalls.supplyInBackground(() -> task.apply(worker, batch)), byteCount));
       }
     }
     waitForBatches(0);
@@ -274,15 +307,14 @@ final class RecordImporter {
     }
   }
 
-  private List<Item> readWindow(Iterator<Map.Entry<String, VersionedValue>> records) {
-    List<Item> window = new ArrayList<>();
+  private static <T> List<T> readWindow(Iterator<T> items, ToIntFunction<T> getSize) {
+    List<T> window = new ArrayList<>();
     long byteCount = 0;
     while (window.size() < MAX_WINDOW_RECORD_COUNT
         && byteCount < MAX_WINDOW_BYTES
-        && records.hasNext()) {
-      Map.Entry<String, VersionedValue> record = records.next();
-      Item item = new Item(record.getKey(), record.getValue(), precedesFloors);
-      byteCount += item.getSize();
+        && items.hasNext()) {
+      T item = items.next();
+      byteCount += getSize.applyAsInt(item);
       window.add(item);
     }
     return window;
@@ -344,6 +376,45 @@ final class RecordImporter {
     return result.isCommitted();
   }
 
+  /** Commits the latest request of {@code planner}, whose writes are no records of the input. */
+  private BatchResult commitUncounted(QuorateClient client, Supplier<TransactionRequest> planner) {
+    long deadlineNanos = computeDeadlineNanos();
+    boolean isCommitted = false;
+    while (!isCommitted) {
+      isCommitted = commitWrites(client, requireNonNull(planner.get()), deadlineNanos);
+    }
+    return BatchResult.EMPTY;
+  }
+
+  private long computeDeadlineNanos() {
+    return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+  }
+
+  /**
+   * Returns the request that retires each orphan whose row already is one of {@code batch}, as an
+   * import of that item alone would.
+   */
+  private TransactionRequest findMergedOrphans(QuorateClient client, List<Item> batch) {
+    List<String> keys = ImmutableSet.copyOf(Lists.transform(batch, Item::key)).asList();
+    OrphanTombstones orphans = readOrphans(client, keys);
+    TransactionRequest.Builder builder = TransactionRequest.newBuilder();
+    if (orphans.getCount() > 0) {
+      Map<String, VersionedValue> stored = client.getSnapshot(keys);
+      ImportFloors floors = new ImportFloors(client.getConnection(), keys, timeoutMillis);
+      for (String key : keys) {
+        VersionedValue row = requireNonNull(stored.get(key));
+        Route route = floors.findRoute(key, row.getVersion());
+        long offset = orphans.getOffset(key);
+        if (offset > 0
+            && Iterables.any(
+                batch, item -> item.key().equals(key) && item.isMergedInto(row, route, offset))) {
+          orphans.addRetirement(key, builder);
+        }
+      }
+    }
+    return builder.buildForNetwork(connection.getInvite());
+  }
+
   /**
    * A put includes the orphan's {@code offset}, as {@code current} does. A deletion excludes it.
    */
@@ -362,12 +433,14 @@ final class RecordImporter {
     if (mode == ImportMode.OVERWRITE || current.getVersion() <= route.getVersionFloor()) {
       return isNewer || !item.hasValueOf(current);
     }
-    return mode == ImportMode.OVERWRITE_OLDER && isNewer;
+    return mode == ImportMode.OVERWRITE_OLDER
+        && isNewer
+        && !markers.isMarked(item.key(), item.record());
   }
 
   /** A retry may take a new ID even after an unknown result: the version checks admit only one. */
   private BatchResult importBatch(QuorateClient client, List<Item> batch) {
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    long deadlineNanos = computeDeadlineNanos();
     // Only a write checks the guess, and deleting a new key is not one.
     boolean writesAll =
         Iterables.all(batch, item -> item.getVersion() > 0 || item.record().isPresent());

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalPlan;
+import org.quorate.node.replica.DrainMode;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.wire.Record;
@@ -180,11 +181,7 @@ class AdoptionScenarioTest extends Scenario {
     startCluster(4, createSettings().withoutInvariantChecks());
     SimulatedNode spare =
         Iterables.find(cluster.getNodes(), node -> !cluster.getOwners(KEY).contains(node));
-    Record abandoned = NodeState.getStoredRecord(nodeA, KEY).toBuilder().setVersion(9).build();
-    spare
-        .getStorage()
-        .installEntry(
-            RecordCodec.createStorageKey(abandoned.getKey()), RecordCodec.encodeValue(abandoned));
+    installAbandonedRecord(spare);
     cluster.getNodes().forEach(SimulatedNode::adoptStore);
     startNodes(List.of(nodeA, nodeB, nodeC));
     writeRecords(Map.of(KEY, NEW_VALUE));
@@ -195,6 +192,39 @@ class AdoptionScenarioTest extends Scenario {
 
     assertThat(cluster.getOwners(KEY)).contains(spare);
     assertThat(readKey()).isEqualTo(createValue(2, NEW_VALUE));
+  }
+
+  /** A former owner has staged a later row beside its role. Its store is adopted, then copied. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void rowsOfCopyOfAdoptedStoreOverwriteNoCommit(int failureSeconds) {
+    startCluster(4, createSettings().withoutInvariantChecks());
+    SimulatedNode formerOwner = nodeC;
+    long epoch = getRoute().getEpoch();
+    formerOwner.startDrain(DrainMode.QUIT);
+    waitUntil(() -> getRoute().getEpoch() > epoch);
+    installAbandonedRecord(formerOwner);
+    formerOwner.crash();
+    runSeconds(30);
+    List<SimulatedNode> owners = cluster.getOwners(KEY);
+    cluster.getNodes().forEach(SimulatedNode::adoptStore);
+    formerOwner.restoreFiles(formerOwner.captureDisk());
+    startNodes(owners);
+    writeRecords(Map.of(KEY, NEW_VALUE));
+    nodeB.crash();
+    runSeconds(failureSeconds);
+
+    startNodes(List.of(formerOwner));
+
+    assertThat(cluster.getOwners(KEY)).contains(formerOwner);
+    assertThat(readKey()).isEqualTo(createValue(2, NEW_VALUE));
+  }
+
+  private void installAbandonedRecord(SimulatedNode node) {
+    Record abandoned = NodeState.getStoredRecord(nodeA, KEY).toBuilder().setVersion(9).build();
+    node.getStorage()
+        .installEntry(
+            RecordCodec.createStorageKey(abandoned.getKey()), RecordCodec.encodeValue(abandoned));
   }
 
   /** Starts A and B from adopted copies with version 1. C has version 4, and stays stopped. */
