@@ -25,9 +25,11 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.CallerClients;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.Codec;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.TimingRecorder;
 import org.quorate.client.Transaction;
 import org.quorate.client.TransactionFunction;
 import org.quorate.testcluster.TestCluster;
@@ -134,9 +136,14 @@ class ClientEndToEndTest {
               transaction -> {
                 long leftVersion = transaction.get("left").getVersion();
                 if (executionCount.incrementAndGet() == 1) {
-                  CompletableFuture.runAsync(
-                          () -> commitRequest(concurrentRequest), task -> new Thread(task).start())
-                      .join();
+                  // Like that of another process, this commit does not count as a nested one.
+                  CallerClients.commitExecution(
+                      client,
+                      client.createTransactionId(),
+                      /* callTag= */ 0,
+                      concurrentRequest,
+                      /* isFromFunction= */ false,
+                      new TimingRecorder());
                 }
                 seenVersions.add(List.of(leftVersion, transaction.get("right").getVersion()));
               });

@@ -107,26 +107,8 @@ class ConcurrentClientCallsTest {
               transaction.put("diary", "booked");
             });
 
-    assertThat(client.getRecord("wallet").getString()).isEqualTo("-2");
+    assertThat(client.getRecord("wallet").getString()).isEqualTo("-1");
     assertThat(result.isCommitted()).isFalse();
-  }
-
-  @Test
-  void rerunsFunctionAfterOneConflictWithSecondClient() throws IOException {
-    QuorateClient other = cluster.connectClient().withTimeout(client.getTimeout());
-    Runnable book = () -> other.runTransaction(rival -> rival.put("tent", "ben"));
-
-    TransactionResult result =
-        client.runTransaction(
-            transaction -> {
-              if (!transaction.get("tent").isPresent()) {
-                CompletableFuture.runAsync(book).join();
-              }
-              transaction.put("tent", "ada");
-            });
-
-    assertThat(result.isCommitted()).isTrue();
-    assertThat(client.getRecord("tent").getVersion()).isEqualTo(2);
   }
 
   /** The client sees the same calls as from a function that joins a nested transaction. */

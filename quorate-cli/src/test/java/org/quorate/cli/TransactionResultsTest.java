@@ -264,18 +264,18 @@ class TransactionResultsTest {
   }
 
   @Test
-  void stopsNestedTransactionOfSecondClientAtItsFirstRepetition() throws IOException {
-    QuorateClient other = cluster.connectClient().withTimeout(Duration.ofSeconds(2));
+  void rejectsNestedTransactionOfSecondClient() throws IOException {
+    QuorateClient other = cluster.connectClient();
     client.commit(client.createTransactionId(), createPut("savings", "500"));
 
-    try {
-      runAfterRead(
-          "savings", () -> other.commit(other.createTransactionId(), createAdd("savings", -20)));
-    } catch (IllegalStateException exception) {
-      assertThat(exception).hasMessageContaining("started another transaction");
-    }
+    assertThatThrownBy(
+            () ->
+                runAfterRead(
+                    "savings",
+                    () -> other.commit(other.createTransactionId(), createAdd("savings", -20))))
+        .hasMessageContaining("started another transaction");
 
-    assertThat(client.getRecord("savings").getString()).isIn("500", "480");
+    assertThat(client.getRecord("savings").getString()).isEqualTo("500");
   }
 
   @Test

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.ImmutableSet;
 import java.util.Collection;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionRequest;
@@ -21,10 +20,6 @@ final class FunctionScope {
   private final Consumer<Collection<String>> enclosingCheck;
   private @Nullable FunctionScope enclosingScope;
   private Set<String> readKeys = ImmutableSet.of();
-  private int executionNumber;
-
-  /** The first execution in which another client used one of the read keys, or 0. */
-  private final AtomicInteger conflictExecutionNumber = new AtomicInteger();
 
   /** Creates the scope of a call that the current thread is starting. */
   FunctionScope(ClientTransport transport) {
@@ -54,7 +49,6 @@ final class FunctionScope {
       FunctionExecution execution, TransactionFunction function) {
     enclosingScope = CURRENT.get();
     readKeys = execution.getReadKeys();
-    executionNumber++;
     CURRENT.set(this);
     try {
       return execution.runFunction(function);
@@ -68,22 +62,15 @@ final class FunctionScope {
       return keys -> {};
     }
     Set<String> capturedKeys = ImmutableSet.copyOf(readKeys);
-    int capturedNumber = executionNumber;
     return keys -> {
       for (String key : keys) {
         checkState(
-            !capturedKeys.contains(key) || isFirstRival(nested, capturedNumber),
+            !capturedKeys.contains(key),
             "a transaction function that has read key \"%s\" started another transaction on it,"
                 + " which would rerun the function and be applied each time; use the function's"
                 + " own Transaction",
             key);
       }
     };
-  }
-
-  /** An application's test causes one conflict through a second client, which is no loop yet. */
-  private boolean isFirstRival(ClientTransport nested, int number) {
-    return !nested.equals(transport)
-        && conflictExecutionNumber.updateAndGet(first -> first == 0 ? number : first) == number;
   }
 }

@@ -156,10 +156,10 @@ public interface RecordClient extends AutoCloseable {
    *
    * <p>A transaction that {@code function} starts on a key which it has read throws {@link
    * IllegalStateException}, because each of its commits would rerun {@code function}. One that it
-   * starts on another thread cannot be told from a concurrent one. So if a transaction of this
-   * client on such a key starts after the read, and commits while {@code function} is running its
-   * own code, there is no rerun, and the result is {@code Refused} with {@code CONFLICT}. Such a
-   * transaction of another client in this process causes one rerun, and then has the same effect.
+   * starts on another thread cannot be told from a concurrent one. So if a transaction of any
+   * client in this process on such a key starts after the read, and commits while {@code function}
+   * is running its own code, there is no rerun, and the result is {@code Refused} with {@code
+   * CONFLICT}.
    *
    * @throws IllegalArgumentException if {@code id} is dated more than the retention period ahead
    * @throws TransactionIdReusedException if {@link #commit} has committed {@code id}, unless {@code

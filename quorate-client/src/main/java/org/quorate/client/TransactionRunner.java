@@ -55,10 +55,6 @@ final class TransactionRunner implements FunctionExecution.Reader {
 
   private WaitingFunctions.@Nullable Interval interval;
   private boolean hasEnclosedCommit;
-  private int executionNumber;
-
-  /** The first execution that has enclosed a commit of another client, or 0. */
-  private int rivalExecutionNumber;
 
   private @Nullable Call call;
 
@@ -156,7 +152,6 @@ final class TransactionRunner implements FunctionExecution.Reader {
     FunctionExecution execution = new FunctionExecution(this);
     TransactionRequest request = null;
     readSequences.clear();
-    executionNumber++;
     timings.setFunctionRunning(true);
     try {
       request = scope.runFunction(execution, function);
@@ -193,14 +188,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
     }
     interval = null;
     ended.endInterval();
-    hasEnclosedCommit |= ended.hasOwnClientCommit();
-    if (ended.hasOtherClientCommit()) {
-      // An application's test causes one conflict through a second client, which is no loop yet.
-      if (rivalExecutionNumber == 0) {
-        rivalExecutionNumber = executionNumber;
-      }
-      hasEnclosedCommit |= rivalExecutionNumber != executionNumber;
-    }
+    hasEnclosedCommit |= ended.hasEnclosedCommit();
   }
 
   @Override

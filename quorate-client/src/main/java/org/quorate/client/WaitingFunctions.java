@@ -25,8 +25,7 @@ final class WaitingFunctions {
     private final Map<String, Long> readSequences;
 
     private final ClientTransport transport;
-    private volatile boolean hasOwnClientCommit;
-    private volatile boolean hasOtherClientCommit;
+    private volatile boolean hasEnclosedCommit;
 
     private Interval(ClientTransport transport, Map<String, Long> readSequences) {
       this.transport = transport;
@@ -37,14 +36,9 @@ final class WaitingFunctions {
       intervals.remove(this);
     }
 
-    /** Returns whether the function's client has started and committed on a key since its read. */
-    boolean hasOwnClientCommit() {
-      return hasOwnClientCommit;
-    }
-
-    /** Like {@link #hasOwnClientCommit}, for the other clients of the same network. */
-    boolean hasOtherClientCommit() {
-      return hasOtherClientCommit;
+    /** Returns whether a transaction has started and committed on a key since its read. */
+    boolean hasEnclosedCommit() {
+      return hasEnclosedCommit;
     }
   }
 
@@ -76,14 +70,11 @@ final class WaitingFunctions {
       return;
     }
     for (Interval interval : intervals) {
-      if (!Iterables.any(
-          keys, key -> interval.readSequences.getOrDefault(key, Long.MAX_VALUE) < startSequence)) {
-        continue;
-      }
-      if (interval.transport.equals(transport)) {
-        interval.hasOwnClientCommit = true;
-      } else if (interval.transport.getNetworkId().equals(transport.getNetworkId())) {
-        interval.hasOtherClientCommit = true;
+      if (interval.transport.getNetworkId().equals(transport.getNetworkId())
+          && Iterables.any(
+              keys,
+              key -> interval.readSequences.getOrDefault(key, Long.MAX_VALUE) < startSequence)) {
+        interval.hasEnclosedCommit = true;
       }
     }
   }

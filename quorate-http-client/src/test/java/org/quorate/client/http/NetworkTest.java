@@ -9,7 +9,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.client.CallerClients;
+import org.quorate.client.TimingRecorder;
 
 /** Gives each test a new network. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -31,13 +34,17 @@ abstract class NetworkTest {
     return network.operator.getRecord(key).getString();
   }
 
+  /** Commits as another process would, so that no running function counts it as a nested call. */
   void putValue(String key, String value) {
-    assertThat(
-            network
-                .operator
-                .runTransaction(transaction -> transaction.put(key, value))
-                .isCommitted())
-        .isTrue();
+    CallerClients.ExecutionResult execution =
+        CallerClients.commitExecution(
+            network.operator,
+            network.operator.createTransactionId(),
+            /* callTag= */ 0,
+            TransactionRequest.newBuilder().put(key, value).build(),
+            /* isFromFunction= */ false,
+            new TimingRecorder());
+    assertThat(execution.result().isCommitted()).isTrue();
   }
 
   static TransactionResult.Refused assertRefused(
