@@ -13,4 +13,5 @@ A search for the same mistake found two more: `Watch.getState` did not wait for 
 
 **Test.** `WatchScenarioTest#deliversMissedCommitWhoseNoticeIsQueuedBeforeReconnection`, `ClientContractTest#watchIsConnectedOnlyAfterMissedChange` and `contract.test.ts`.
 
-**Lead.** By the code, a gateway's read of large values that spans a whole outage could still be followed by `connected` before the next read. It was not reproduced.
+**A read that spans the outage.** A gateway sent `connected` after any snapshot, also one that it had read before the outage and that had waited for memory.
+`WatchStream` now counts the changes that its watch reports, and sends a state only after a snapshot that includes all earlier ones. The test is `WatchStreamTest`.

@@ -58,7 +58,9 @@ final class WatchStream {
     FAILED
   }
 
-  private record Snapshot(Map<String, VersionedValue> records, MemoryBudget.Reservation memory) {}
+  /** {@code records} include the first {@code changeCount} changes that the watch has reported. */
+  private record Snapshot(
+      Map<String, VersionedValue> records, long changeCount, MemoryBudget.Reservation memory) {}
 
   /** A watch keeps its latest values, so it downloads no more than this itself. */
   static final int MAX_RETAINED_BYTES = 2 * 1024;
@@ -87,6 +89,12 @@ final class WatchStream {
   private WatchState watchState = WatchState.CONNECTING;
   private WatchState sentState = WatchState.CONNECTING;
   private ReadPhase readPhase = ReadPhase.NONE;
+  private long reportedChangeCount;
+  private long sentChangeCount;
+
+  /** How many changes the watch had reported before {@link #watchState}. */
+  private long precedingChangeCount;
+
   private boolean isReadUnavailable;
   private boolean isCommentDue;
   private boolean hasStarted;
@@ -119,7 +127,7 @@ final class WatchStream {
             records -> applyChange(() -> acceptSnapshot(records)));
     ResponseStream stream = exchange.openStream(this::pollEvent);
     watch.addFailureListener(error -> applyChange(() -> rejection = error));
-    watch.setStateListener(state -> applyChange(() -> watchState = state));
+    watch.setStateListener(state -> applyChange(() -> acceptState(state)));
     Future<?> timer =
         resources
             .workers()
@@ -159,15 +167,22 @@ final class WatchStream {
     }
   }
 
+  private void acceptState(WatchState state) {
+    watchState = state;
+    precedingChangeCount = reportedChangeCount;
+  }
+
   /** {@code records} is empty if the watch has left out large values. */
   private void acceptSnapshot(Map<String, VersionedValue> records) {
+    reportedChangeCount++;
     if (readPhase == ReadPhase.RUNNING || readPhase == ReadPhase.OUTDATED) {
       readPhase = ReadPhase.OUTDATED;
     } else if (records.isEmpty()) {
       readPhase = ReadPhase.DUE;
     } else {
       readPhase = ReadPhase.NONE;
-      replaceSnapshot(new Snapshot(records, resources.eventBudget().createReservation()));
+      replaceSnapshot(
+          new Snapshot(records, reportedChangeCount, resources.eventBudget().createReservation()));
     }
   }
 
@@ -207,18 +222,21 @@ final class WatchStream {
   }
 
   private void readLargeSnapshot() {
+    long changeCount;
     synchronized (this) {
       if (hasEnded) {
         return;
       }
       // The read has the changes that were reported while it was queued.
       readPhase = ReadPhase.RUNNING;
+      changeCount = reportedChangeCount;
     }
     MemoryBudget.Reservation memory = resources.eventBudget().createReservation();
     try {
       Map<String, VersionedValue> records = SnapshotReader.readSnapshot(client, keys, memory);
       memory.setSize(SnapshotReader.sumValueBytes(records), client.getTimeout());
-      listenerCalls.execute(() -> applyChange(() -> finishRead(new Snapshot(records, memory))));
+      listenerCalls.execute(
+          () -> applyChange(() -> finishRead(new Snapshot(records, changeCount, memory))));
     } catch (RuntimeException exception) {
       memory.close();
       LOGGER.debug("A watch will repeat its read", exception);
@@ -236,7 +254,6 @@ final class WatchStream {
   }
 
   private synchronized @Nullable Iterator<byte[]> pollEvent() {
-    boolean followsSnapshot = memoryInFlight != null;
     releaseSentSnapshot();
     if (hasEnded) {
       return null;
@@ -260,7 +277,7 @@ final class WatchStream {
     // The snapshot with the changes of an outage precedes the state that ends the outage.
     if (sendsStates
         && state != sentState
-        && (state == WatchState.DISCONNECTED || readPhase == ReadPhase.NONE || followsSnapshot)) {
+        && (state == WatchState.DISCONNECTED || sentChangeCount >= precedingChangeCount)) {
       sentState = state;
       return encodePart("event: state\ndata: {\"state\":\"" + JsonForms.getName(state) + "\"}\n\n");
     }
@@ -282,6 +299,7 @@ final class WatchStream {
   private @Nullable Iterator<byte[]> takeSnapshot(Snapshot snapshot) {
     pendingSnapshot = null;
     memoryInFlight = snapshot.memory();
+    sentChangeCount = snapshot.changeCount();
     HashCode digest = computeDigest(snapshot.records());
     if (digest.equals(sentDigest)) {
       return pollEvent();
