@@ -14,7 +14,11 @@ An answer reports the clock at its end, or a slow one would shorten the next tim
 
 **Test.** `GatewayFaultTest#deadlineFollowsClockOfGateway` and `#deadlineShortensTimeoutOfGateway`, and `contract.test.ts`.
 
-**Left.** A gateway cannot date a request without `deadline_ms`. A deadline is late by as much as its gateway's clock is behind that of the gateway that answered last.
-`GatewayFaultTest#delayedRequestDoesNotCommitAtGatewayWithSlowerClock` is expected to fail.
+**Different clocks.** A deadline was late by as much as its gateway's clock was behind that of the gateway that answered last. Each gateway now limits its
+clock to within 1 s of the network time, for the header and for the check (`DeadlineClockTest`). Two gateways then differ by 2 s and the error of their samples.
+An offset for each URL was rejected, because a load balancer hides several gateways behind one. The network time alone would be less exact than a correct wall clock.
+
+**Left.** A gateway cannot date a request without `deadline_ms`. One that a proxy has held for a minute has the same bytes as a retry that is sent a minute later,
+which must commit. The supplied clients always send a deadline. `GatewayFaultTest#delayedRequestWithoutDeadlineDoesNotCommit` is expected to fail.
 
 **Failed attempt.** The first fix missed a `PUT` after a locked read, which kept that read's timeout and committed 2 s late in a second model-run test. The `PUT` now shortens it.

@@ -24,6 +24,7 @@ import org.quorate.protocol.transaction.RequestFingerprint;
 import org.quorate.transport.Authority;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Membership;
+import org.quorate.transport.TransportOptions;
 
 /**
  * The clients and calls of a server that acts for its callers. Each client has one socket, and all
@@ -34,6 +35,10 @@ public final class CallerClients implements AutoCloseable {
   public static final int MAX_CALL_TAG = RequestFingerprint.MAX_CALL_TAG;
 
   private static final int MAX_LOOP_COUNT = 8;
+
+  /** A server charges a fixed size for each client, which covers the keys of two shards' owners. */
+  private static final TransportOptions TRANSPORT_OPTIONS =
+      TransportOptions.DEFAULT.withMaxCachedKeys(16);
 
   private final QuorateClient serverClient;
   private final List<EventLoop> loops = new ArrayList<>();
@@ -88,7 +93,8 @@ public final class CallerClients implements AutoCloseable {
             converted,
             options,
             server.getInstrumentation(),
-            new ClientConnection.SharedResources(loop, server.getBootstrapAddresses()));
+            new ClientConnection.SharedResources(
+                loop, server.getBootstrapAddresses(), TRANSPORT_OPTIONS));
     server.copyRoutesTo(connection);
     return new QuorateClient(new UdpTransport(connection), options);
   }
@@ -118,6 +124,11 @@ public final class CallerClients implements AutoCloseable {
               + "; restart the gateway with a converted invite");
     }
     return converted.withBootstrapAddresses(own.getBootstrapAddresses());
+  }
+
+  /** Returns the network time of {@code client} without waiting, or null if it is not known. */
+  public static @Nullable Long findNetworkMillis(QuorateClient client) {
+    return client.getConnection().findNetworkMillis();
   }
 
   /** Returns whether nodes have rejected the credential of {@code client}, which ends it. */

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,6 +32,7 @@ import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.KeyLayout;
+import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
@@ -44,6 +46,7 @@ import org.quorate.protocol.wire.Route;
 import org.quorate.transport.BootstrapAddresses;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Membership;
+import org.quorate.transport.TransportOptions;
 import org.quorate.transport.UdpEndpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +66,8 @@ final class ClientConnection {
   }
 
   /** What the connections of a server's callers have in common. */
-  record SharedResources(EventLoop loop, BootstrapAddresses bootstrapAddresses) {}
+  record SharedResources(
+      EventLoop loop, BootstrapAddresses bootstrapAddresses, TransportOptions transportOptions) {}
 
   private final Invite invite;
   private final ClientInstrumentation instrumentation;
@@ -90,6 +94,9 @@ final class ClientConnection {
   private volatile CredentialRejection.@Nullable Cause rejection;
 
   private final AtomicLong arrivalCount = new AtomicLong();
+
+  /** The network time minus the monotonic clock, or null before a node has reported it. */
+  private volatile @Nullable Long networkOffsetMillis;
 
   private volatile boolean mayAwaitOwners;
   private volatile boolean isClosed;
@@ -134,7 +141,8 @@ final class ClientConnection {
               loop,
               new InetSocketAddress(options.localAddress(), 0),
               Membership.createClient(invite),
-              counters);
+              counters,
+              shared == null ? TransportOptions.DEFAULT : shared.transportOptions());
     } catch (IOException exception) {
       releaseLoop();
       throw exception;
@@ -185,6 +193,21 @@ final class ClientConnection {
       }
       throw exception;
     }
+  }
+
+  private void recordNetworkTime() {
+    NetworkClock clock = session.getContext().clock();
+    if (clock.isSynchronized()) {
+      networkOffsetMillis = clock.getMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+  }
+
+  /** Returns the network time without waiting, or null if no operation has ended with it known. */
+  @Nullable Long findNetworkMillis() {
+    Long offsetMillis = networkOffsetMillis;
+    return offsetMillis == null
+        ? null
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime()) + offsetMillis;
   }
 
   static IllegalStateException createClosedError() {
@@ -256,6 +279,7 @@ final class ClientConnection {
               operation,
               result -> {
                 closeTasks.remove(future);
+                recordNetworkTime();
                 future.complete(result);
               });
         },

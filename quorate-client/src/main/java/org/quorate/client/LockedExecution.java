@@ -2,12 +2,15 @@ package org.quorate.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
@@ -30,6 +33,7 @@ final class LockedExecution implements TransactionBody {
       new CompletableFuture<>();
 
   // Used only on the event loop.
+  private final Map<ByteString, Integer> valueBytesByKey = new HashMap<>();
   private @Nullable TransactionContext context;
   private @Nullable RequestBody request;
   private Timer releaseTimer = Timer.NONE;
@@ -120,6 +124,18 @@ final class LockedExecution implements TransactionBody {
           read.complete(Optional.of(records));
         },
         () -> {});
+  }
+
+  @Override
+  public boolean admitValue(ByteString key, int byteCount) {
+    valueBytesByKey.merge(key, byteCount, Math::max);
+    if (request != null
+        || valueBytesByKey.values().stream().mapToLong(bytes -> bytes).sum()
+            <= Limits.MAX_VALUE_BYTES) {
+      return true;
+    }
+    releaseLocks();
+    return false;
   }
 
   @Override

@@ -18,7 +18,9 @@ import org.quorate.client.CallerClients.ExecutionResult;
  * the supported API.
  */
 public final class RemoteFunctions {
-  private static final int MAX_EXECUTION_COUNT = 64;
+  /** An eighth of the heap. A delegate's reply to one execution can have a transaction's size. */
+  private static final int MAX_EXECUTION_COUNT =
+      (int) Math.min(Runtime.getRuntime().maxMemory() / 8 / Limits.MAX_TRANSACTION_BYTES, 64);
 
   private record CallKey(ClientConnection connection, TransactionId id, int callTag) {}
 
@@ -29,7 +31,8 @@ public final class RemoteFunctions {
 
   /**
    * Reads all {@code keys} of an execution so far, and keeps their locks for {@code holdMillis}.
-   * Returns null if the caller has to read a snapshot instead, as with {@code holdMillis} 0.
+   * Returns null if the caller has to read a snapshot instead, as with {@code holdMillis} 0, or
+   * values of over {@link Limits#MAX_VALUE_BYTES} in all.
    */
   public @Nullable Map<String, VersionedValue> lockRecords(
       QuorateClient client, TransactionId id, int callTag, List<String> keys, long holdMillis) {
@@ -46,10 +49,7 @@ public final class RemoteFunctions {
       execution = startExecution(key, distinctKeys, holdMillis, client.getTimeoutMillis());
     }
     Map<String, VersionedValue> records = execution.awaitRecords();
-    if (records != null) {
-      keepExecution(key, execution, records);
-    }
-    return records;
+    return records != null && tryKeepExecution(key, execution, records) ? records : null;
   }
 
   /** Like {@link CallerClients#commitExecution} for a function, under its locks if it has any. */
@@ -84,15 +84,16 @@ public final class RemoteFunctions {
     return execution;
   }
 
-  private void keepExecution(
+  private boolean tryKeepExecution(
       CallKey key, LockedExecution execution, Map<String, VersionedValue> records) {
     if (records.values().stream().mapToLong(VersionedValue::getSize).sum()
         > Limits.MAX_VALUE_BYTES) {
       execution.releaseLocks();
-      return;
+      return false;
     }
     releaseLocks(idleExecutions.put(key, execution));
     execution.addEndListener(() -> idleExecutions.remove(key, execution));
+    return true;
   }
 
   private static void releaseLocks(@Nullable LockedExecution execution) {

@@ -97,20 +97,10 @@ final class ApiEndpoints {
           callTag == 0 && holdMillis == null, "%s and %s need %s", CALL_TAG, HOLD, TRANSACTION);
       return false;
     }
-    try (MemoryBudget.Reservation reservation = snapshots.createReservation()) {
-      if (holdMillis != null) {
-        reservation.setSize(
-            (long) Math.min(keys.size(), Limits.MAX_RECORD_COUNT) * Limits.MAX_VALUE_BYTES,
-            client.getTimeout().dividedBy(2));
-      }
-      Map<String, VersionedValue> records =
-          functions.lockRecords(
-              client, TransactionId.parse(id), callTag, keys, holdMillis == null ? 0 : holdMillis);
-      if (records != null) {
-        sender.acceptSnapshot(records);
-      }
-      return records != null;
-    }
+    Map<String, VersionedValue> records =
+        functions.lockRecords(
+            client, TransactionId.parse(id), callTag, keys, holdMillis == null ? 0 : holdMillis);
+    return records != null && snapshots.tryPassRecords(records, sender);
   }
 
   void listRecords(Exchange exchange, QuorateClient client) throws IOException {
@@ -335,7 +325,8 @@ final class ApiEndpoints {
       throw new IllegalArgumentException(
           "%s must be an integer, got \"%s\"".formatted(DEADLINE, text));
     }
-    long excessMillis = LongMath.saturatedSubtract(System.currentTimeMillis(), deadlineMillis);
+    long excessMillis =
+        LongMath.saturatedSubtract(DeadlineClock.readMillis(client), deadlineMillis);
     if (excessMillis >= 0) {
       throw new HttpError(
           Code.REQUEST_TIMEOUT,

@@ -138,7 +138,12 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void addApiRoute(String method, String template, CallerPool.ClientEndpoint endpoint) {
-    router.addRoute(method, template, selectClient(requestLimit, endpoint));
+    CallerPool.ClientEndpoint clockedEndpoint =
+        (exchange, selectedClient) -> {
+          exchange.setClock(() -> DeadlineClock.findMillis(selectedClient));
+          endpoint.handleRequest(exchange, selectedClient);
+        };
+    router.addRoute(method, template, selectClient(requestLimit, clockedEndpoint));
   }
 
   /** Serves a caller with the invite that it presents, and otherwise with the gateway's own. */

@@ -36,17 +36,25 @@ final class MemoryBudget {
      * @throws HttpError if the bytes are not free within {@code timeout}
      */
     void setSize(long byteCount, Duration timeout) {
-      int addedBytes = (int) Math.min(byteCount, capacityBytes) - reservedBytes;
-      if (addedBytes <= 0) {
-        freeBytes.release(-addedBytes);
-      } else if (!Uninterruptibles.tryAcquireUninterruptibly(
-          freeBytes, addedBytes, timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+      if (!trySetSize(byteCount, timeout)) {
         throw new HttpError(
             Code.OVERLOADED,
             "the values of open %s have reached the limit of %s bytes, which grows with the heap"
                 .formatted(description, capacityBytes));
       }
+    }
+
+    /** Like {@link #setSize}, but returns false in place of throwing. */
+    boolean trySetSize(long byteCount, Duration timeout) {
+      int addedBytes = (int) Math.min(byteCount, capacityBytes) - reservedBytes;
+      if (addedBytes <= 0) {
+        freeBytes.release(-addedBytes);
+      } else if (!Uninterruptibles.tryAcquireUninterruptibly(
+          freeBytes, addedBytes, timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+        return false;
+      }
       reservedBytes += addedBytes;
+      return true;
     }
 
     @Override

@@ -45,6 +45,21 @@ final class SnapshotReader {
     }
   }
 
+  /**
+   * Passes on {@code records} and returns true, unless they are large and the budget is used up.
+   */
+  boolean tryPassRecords(Map<String, VersionedValue> records, SnapshotConsumer consumer)
+      throws IOException {
+    long byteCount = sumValueBytes(records);
+    try (MemoryBudget.Reservation reservation = budget.createReservation()) {
+      if (byteCount > MAX_UNRESERVED_BYTES && !reservation.trySetSize(byteCount, Duration.ZERO)) {
+        return false;
+      }
+      consumer.acceptSnapshot(records);
+      return true;
+    }
+  }
+
   /** Returns a snapshot, and leaves its size in {@code reservation} if it has large values. */
   static Map<String, VersionedValue> readSnapshot(
       QuorateClient client, List<String> keys, MemoryBudget.Reservation reservation) {

@@ -20,8 +20,10 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
 
   // Bytes of heap, as measured in journal/gateway-watches.md.
   private static final int STREAM_BYTES = 13_000;
-  private static final int CALLER_CLIENT_BYTES = 28_000;
   private static final int KEY_BYTES = 3_000;
+
+  /** A new client has 28 kB, and its keys and replay windows can grow by 7 kB. */
+  private static final int CALLER_CLIENT_BYTES = 35_000;
 
   /** The request has up to 3 bytes for each byte of a key, and the watch has several copies. */
   private static final int KEY_COPY_COUNT = 12;

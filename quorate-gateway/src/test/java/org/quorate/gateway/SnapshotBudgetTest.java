@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -13,14 +14,14 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.client.QuorateClient;
+import org.quorate.client.RemoteFunctions;
 import org.quorate.node.QuorateNode;
-import org.quorate.testing.KnownBugError;
 
 /** The budget that locked reads share with listings is a tenth of the heap. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SnapshotBudgetTest {
-  /** Each one reserves 16 MiB, so these exceed the budget of a heap of 512 MiB. */
+  /** At the largest size of their values, these would exceed the budget of a heap of 512 MiB. */
   private static final int READER_COUNT = 8;
 
   private static final String KEYS =
@@ -29,7 +30,6 @@ class SnapshotBudgetTest {
           .collect(Collectors.joining("&"));
 
   @Test
-  @ExpectedToFail(value = "queued-functions-block-listings", withExceptions = KnownBugError.class)
   @Tag("slow")
   void listsBesideLockedReadsOfAbsentRecords(@TempDir Path directory) throws Exception {
     assumeTrue(Runtime.getRuntime().maxMemory() <= 512 << 20, "the heap has at most 512 MiB");
@@ -41,15 +41,33 @@ class SnapshotBudgetTest {
         readers.submit(() -> lockRecordsUntilInterrupted(gateway));
       }
 
-      for (long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+      for (long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
           System.nanoTime() < endNanos; ) {
         TestGateway.Reply page = gateway.sendGet("/v1/list?partition=other/~/&timeout_ms=4000");
 
-        KnownBugError.throwIf(page.body().contains("the values of open snapshots have reached"));
         assertThat(page.status()).as(page.body()).isIn(200, 503);
       }
     } finally {
       readers.shutdownNow();
+    }
+  }
+
+  @Test
+  void locksNoValuesAboveTheLimitOfOneFunction(@TempDir Path directory) throws Exception {
+    try (QuorateNode node = TestGateway.startNode(directory);
+        QuorateClient client = QuorateClient.connect(node.getInvite())) {
+      List<String> keys = List.of("a", "b");
+      client.runTransaction(
+          transaction -> keys.forEach(key -> transaction.put(key, new byte[200_000])));
+      RemoteFunctions functions = new RemoteFunctions();
+
+      assertThat(
+              functions.lockRecords(client, client.createPortableTransactionId(), 1, keys, 1_000))
+          .isNull();
+      assertThat(
+              functions.lockRecords(
+                  client, client.createPortableTransactionId(), 1, List.of("a"), 1_000))
+          .containsOnlyKeys("a");
     }
   }
 

@@ -52,11 +52,20 @@ final class TestGateway implements AutoCloseable {
   private final JsonNode specification;
 
   TestGateway(Invite invite) throws IOException {
-    this(invite, new GatewayConfig(LOOPBACK, null, Set.of(), 16, 16, Duration.ofSeconds(30)));
+    this(QuorateClient.connect(invite));
+  }
+
+  /** Closes {@code client} with the gateway. */
+  TestGateway(QuorateClient client) throws IOException {
+    this(client, new GatewayConfig(LOOPBACK, null, Set.of(), 16, 16, Duration.ofSeconds(30)));
   }
 
   TestGateway(Invite invite, GatewayConfig config) throws IOException {
-    client = QuorateClient.connect(invite);
+    this(QuorateClient.connect(invite), config);
+  }
+
+  private TestGateway(QuorateClient client, GatewayConfig config) throws IOException {
+    this.client = client;
     gateway = new Gateway(client, config);
     specification = MAPPER.readTree(getUri("/openapi.json").toURL().openStream().readAllBytes());
   }

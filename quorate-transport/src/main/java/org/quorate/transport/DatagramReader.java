@@ -14,8 +14,6 @@ import org.quorate.protocol.Peer;
  * window changes before the Poly1305 tag is verified.
  */
 final class DatagramReader {
-  private static final int MAX_LONG_HEADER_SESSIONS = 16_384;
-
   private final TransportContext context;
   private final KeyRing keyRing;
   private final DatagramCipher cipher;
@@ -24,8 +22,7 @@ final class DatagramReader {
   private final TokenBucket keyAgreementLimit;
 
   /** Indexed by session ID alone, so that a replay from another address is recognized too. */
-  private final Map<Long, ReplayWindow> longHeaderWindows =
-      new BoundedMap<>(MAX_LONG_HEADER_SESSIONS);
+  private final Map<Long, ReplayWindow> longHeaderWindows;
 
   /**
    * The content of an authentic datagram, the connection with its source address, and the pairing
@@ -44,6 +41,7 @@ final class DatagramReader {
     this.keyRing = keyRing;
     this.cipher = cipher;
     this.connections = connections;
+    longHeaderWindows = new BoundedMap<>(context.options().maxCachedKeys());
     long rate = context.options().keyAgreementsPerSecond();
     keyAgreementLimit = new TokenBucket(rate, rate, context.getNowMillis());
   }

@@ -8,7 +8,8 @@ import org.quorate.protocol.Release;
 /**
  * The resource limits of one endpoint. Memory is allocated on use.
  *
- * @param maxCachedKeys agreed keys that are kept, at about 400 bytes each
+ * @param maxCachedKeys agreed keys that are kept, at about 400 bytes each, and as many replay
+ *     windows of long headers, at up to 250 bytes each
  * @param maxTransferBytes bytes of multi-datagram messages being sent, and again being reassembled;
  *     one peer may use half
  * @param datagramsPerSecondPerSender the inbound rate limit of each sender
@@ -41,6 +42,17 @@ public record TransportOptions(
     checkPositive("datagramsPerSecondPerSender", datagramsPerSecondPerSender);
     checkPositive("keyAgreementsPerSecond", keyAgreementsPerSecond);
     checkPositive("bulkBytesPerSecond", bulkBytesPerSecond);
+  }
+
+  /** Returns a copy with another {@code maxCachedKeys}. */
+  public TransportOptions withMaxCachedKeys(int keyCount) {
+    return new TransportOptions(
+        keyCount,
+        maxTransferBytes,
+        datagramsPerSecondPerSender,
+        keyAgreementsPerSecond,
+        bulkBytesPerSecond,
+        wireVersion);
   }
 
   /** Returns a copy with another {@code maxTransferBytes}. */

@@ -10,8 +10,10 @@ import static org.quorate.transport.TransportCounters.DROPPED_REPLAYED;
 import static org.quorate.transport.TransportCounters.DROPPED_UNAUTHENTIC;
 import static org.quorate.transport.TransportCounters.KEY_AGREEMENTS;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -182,6 +184,23 @@ class DatagramTransportTest {
     assertThat(node.deliveries).hasSize(200);
     assertThat(node.getCount(DROPPED_REPLAYED)).isEqualTo(400);
     assertThat(datagrams).isEmpty();
+  }
+
+  @Test
+  void keepsReplayWindowsOfAsManySessionsAsKeys() {
+    Host smallNode = network.addHost(TransportOptions.DEFAULT.withMaxCachedKeys(2));
+    List<Datagram> firstDatagrams = new ArrayList<>();
+    for (int sessionCount = 0; sessionCount < 3; sessionCount++) {
+      datagrams.clear();
+      client.sendMessage(smallNode, MESSAGE);
+      network.runFor(60_000);
+      firstDatagrams.add(getDatagramsTo(smallNode).get(0));
+    }
+
+    Lists.reverse(firstDatagrams).forEach(network::deliverDatagram);
+    network.runFor(1_000);
+
+    assertThat(smallNode.getCount(DROPPED_REPLAYED)).isEqualTo(2);
   }
 
   @Test

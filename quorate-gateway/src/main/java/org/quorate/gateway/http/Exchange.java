@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
@@ -50,6 +51,7 @@ public final class Exchange {
   private final ConnectionDeadlines deadlines;
   private final Semaphore bodyBudget;
   private final Fields parameters = new Fields(/* caseSensitive= */ true);
+  private Supplier<@Nullable Long> clock = () -> null;
   private int bufferedBodyBytes;
   private @Nullable ResponseStream stream;
 
@@ -77,6 +79,11 @@ public final class Exchange {
   /** Sets the response's header {@code name}. */
   public void setHeader(String name, String value) {
     response.getHeaders().put(name, value);
+  }
+
+  /** Makes the response report the milliseconds of {@code clock}, unless they are null. */
+  public void setClock(Supplier<@Nullable Long> clock) {
+    this.clock = clock;
   }
 
   /** Parses the query, and rejects any parameter that is not in {@code allowedNames}. */
@@ -175,7 +182,10 @@ public final class Exchange {
     response.setStatus(status);
     setHeader("Content-Type", contentType);
     // Callers compute their deadlines by it, so it must not predate a wait for the network.
-    setHeader("Quorate-Clock-Ms", Long.toString(System.currentTimeMillis()));
+    Long clockMillis = clock.get();
+    if (clockMillis != null) {
+      setHeader("Quorate-Clock-Ms", clockMillis.toString());
+    }
     deadlines.startDeadline(request.getConnectionMetaData().getConnection());
     ChunkedOutput output = new ChunkedOutput();
     body.writeContent(output);

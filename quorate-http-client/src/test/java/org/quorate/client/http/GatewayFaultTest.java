@@ -2,7 +2,6 @@ package org.quorate.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.net.URI;
@@ -60,37 +59,25 @@ class GatewayFaultTest extends NetworkTest {
     assertThat(client.resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
   }
 
-  /** The client has its time from a gateway whose clock is a minute ahead of the other one's. */
   @Test
   @ExpectedToFail(value = "late-http-commit", withExceptions = KnownBugError.class)
-  void delayedRequestDoesNotCommitAtGatewayWithSlowerClock() throws Exception {
+  void delayedRequestWithoutDeadlineDoesNotCommit() throws Exception {
     CompletableFuture<ProxyCall> delayed = new CompletableFuture<>();
-    URI proxy =
-        network.startMock(
-            exchange -> {
-              if (exchange.getRequestMethod().equals("PUT")) {
-                delayed.complete(
-                    new ProxyCall(HttpClient.newHttpClient(), network.gateway, exchange));
-                return;
-              }
-              exchange
-                  .getResponseHeaders()
-                  .set("Quorate-Clock-Ms", Long.toString(System.currentTimeMillis() + 60_000));
-              TestNetwork.sendJson(exchange, 200, "{\"time_ms\":7}");
-            });
+    URI proxy = network.startProxy(delayed::complete);
     TransactionId id = network.operator.createPortableTransactionId();
-    assertThat(
-            network
-                .connectHttp(network.invite, proxy)
-                .withTimeout(Duration.ofSeconds(3))
-                .commit(id, APPEND))
-        .isEqualTo(new TransactionResult.Unknown(id));
-    assumeTrue(delayed.isDone(), "the request was sent within the timeout");
+    HttpRequest request =
+        HttpRequest.newBuilder(proxy.resolve("/v1/transactions/" + id + "?timeout_ms=10000"))
+            .header("Authorization", "Bearer " + network.invite.encode())
+            .PUT(HttpRequest.BodyPublishers.ofString("{\"put\":{\"a\":\"1\"}}"))
+            .build();
+    var unused =
+        HttpClient.newHttpClient().sendAsync(request, HttpResponse.BodyHandlers.discarding());
+    ProxyCall call = delayed.get();
+    Thread.sleep(10_000);
 
-    int status = delayed.get().fetchResponse().statusCode();
+    call.fetchResponse().body().close();
 
-    KnownBugError.throwIf(status == 200);
-    assertThat(network.operator.resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
+    KnownBugError.throwIf(readValue("a") != null);
   }
 
   @Test

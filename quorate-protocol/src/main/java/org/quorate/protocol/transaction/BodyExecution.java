@@ -256,8 +256,9 @@ final class BodyExecution implements TransactionContext {
                       : new UnvalidatedSnapshot(context, records);
               compareReads(records, keys, next);
             });
-    if (commit == null && !call.getBody().getMemberTransactionId().isEmpty()) {
-      // A snapshot cannot charge its downloads to the member's quota.
+    if (commit == null
+        && (call.getBody().keepsIdOpen() || !call.getBody().getMemberTransactionId().isEmpty())) {
+      // A snapshot cannot charge its downloads to the quota of a remote function.
       read.limitValueBytes(LargeValues.MAX_PIECE_BYTES);
     }
     if (commit == null
