@@ -34,14 +34,18 @@ abstract class NetworkTest {
     return network.operator.getRecord(key).getString();
   }
 
-  /** Commits as another process would, so that no running function counts it as a nested call. */
   void putValue(String key, String value) {
+    commitRequest(TransactionRequest.newBuilder().put(key, value).build());
+  }
+
+  /** Commits as another process would, so that no running function counts it as a nested call. */
+  void commitRequest(TransactionRequest request) {
     CallerClients.ExecutionResult execution =
         CallerClients.commitExecution(
             network.operator,
             network.operator.createTransactionId(),
             /* callTag= */ 0,
-            TransactionRequest.newBuilder().put(key, value).build(),
+            request,
             /* isFromFunction= */ false,
             new TimingRecorder());
     assertThat(execution.result().isCommitted()).isTrue();

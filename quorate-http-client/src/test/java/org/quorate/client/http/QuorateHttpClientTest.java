@@ -116,9 +116,7 @@ class QuorateHttpClientTest extends NetworkTest {
             transaction -> {
               String first = transaction.get("a").getString();
               if (first == null) {
-                network.operator.commit(
-                    network.operator.createTransactionId(),
-                    TransactionRequest.newBuilder().put("a", "1").put("b", "1").build());
+                commitRequest(TransactionRequest.newBuilder().put("a", "1").put("b", "1").build());
               }
               pairs.add(first + transaction.get("b").getString());
             });
