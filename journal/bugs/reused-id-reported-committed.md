@@ -7,6 +7,7 @@ Found by an independent, model-run test of retries. In each case the caller's wr
 | TypeScript, after a failed first request | The client ignored every error of a later request, also `id_reused` | Fixed: it rejects with that error |
 | A Java function under the ID of a fixed request | A function never looked at the receipt's fingerprint | Fixed |
 | Over HTTP, a function under the ID of an empty request, or the reverse | The client sent an empty request as a function's, because the gateway took no other | Fixed: it sends `allow_empty` |
+| An ID whose receipt a revival has restored from a decision | The decision omitted the fingerprint, because other members see it | Fixed: nodes remove it for those members (`FingerprintFilter`), and a delegate's receipt equals its member's. It costs 9 bytes in each `COMMIT`. Open if the decision is of 0.3.0, or is inferred from a record or its lock |
 | A Java function under the ID of another function | The same | Open |
 | An ID that release 0.1.0 committed | Its receipt has no fingerprint | Open, for one retention period after the upgrade |
 
@@ -21,13 +22,9 @@ A correct retry may read other keys, such as today's, or come from the next buil
 `byEarlierCall` does tell that this call wrote nothing. Likewise a receipt of 0.1.0 is the same for two requests
 that put different values, and outcomes are promised to survive the upgrade. Its list of keys could expose some reuse, but the migration drops it.
 
-**Tests.** `TransactionResultsTest#acceptsOnlySameWritesFromFunctionUnderIdOfFixedRequest` and
+**Tests.** `RevivedOutcomeScenarioTest#restoredReceiptHasFingerprintOfRequest` and `keepsDelegatedCommit`; `TransactionResultsTest#acceptsOnlySameWritesFromFunctionUnderIdOfFixedRequest` and
 `retryOfFunctionMayComputeOtherWrites`; `QuorateHttpClientTest#emptyCommitIsFixedRequest`; in TypeScript, "rejects another request under a committed ID after
 a failed request". The open cases are `TransactionResultsTest#rejectsOtherFunctionUnderCommittedId` and
 `StoreFixtureTest#rejectsOtherRequestUnderIdWhoseReceiptHasNoFingerprint`.
 
 **Open conditions.** An app runs a Java function under an ID that a different function has committed. The call reports a commit and writes nothing. So does any request under an ID that release 0.1.0 committed, or whose proposal was lost in a revival.
-
-**Built, and withdrawn for now.** b0cf2fb9 keeps the fingerprint in a restored receipt, and an independent, model-run test then had no wrong answer in 1,800 IDs. It adds 9 bytes to each `COMMIT`, which fails
-`OrphanOverloadScenarioTest.resolvesIdsAndWritesLockedRecordsDuringBacklog` and, with 7ece547c, `LoadStepScenarioTest.refusesNothingSoonAfterStepThatOverflowsTheQueues`.
-The first also fails with other seeds without it. Find the cause of both failures, and then restore that commit.

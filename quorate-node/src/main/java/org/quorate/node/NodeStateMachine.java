@@ -15,6 +15,7 @@ import org.quorate.node.dispatch.AdmissionService;
 import org.quorate.node.dispatch.LoadShedder;
 import org.quorate.node.dispatch.MessageDispatcher;
 import org.quorate.node.dispatch.TimestampFilter;
+import org.quorate.node.owner.FingerprintFilter;
 import org.quorate.node.owner.OutcomeOriginNetwork;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
@@ -94,7 +95,8 @@ public final class NodeStateMachine implements MessageHandler {
     Environment forwarding =
         new Environment(
             environment.scheduler(),
-            new OutcomeOriginNetwork(addresses, this::getReplicas),
+            new OutcomeOriginNetwork(
+                new FingerprintFilter(addresses, settings.idScope()), this::getReplicas),
             environment.random(),
             environment.counters(),
             environment.load());

@@ -53,10 +53,7 @@ public final class Records {
 
   /** Returns the decision to commit an attempt that writes {@code receipt}. */
   public static Decision createCommit(long timestamp, Receipt receipt) {
-    return Decision.newBuilder()
-        .setCommitTimestamp(timestamp)
-        .setReceipt(receipt.getAborted() ? receipt : Receipt.getDefaultInstance())
-        .build();
+    return Decision.newBuilder().setCommitTimestamp(timestamp).setReceipt(receipt).build();
   }
 
   /** Returns the announcement of {@code decision}, addressed to no key. */

@@ -3,6 +3,7 @@ package org.quorate.protocol.transaction;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -165,16 +166,25 @@ final class RequestCommit {
   private void commitChanges(
       Map<ByteString, Change> changes, Map<ByteString, ValueReference> valueReferences) {
     uploadedValues = ImmutableMap.of();
-    Receipt.Builder receipt =
-        Receipt.newBuilder()
-            .setRequestFingerprint(
-                RequestFingerprint.markCall(RequestFingerprint.computeFingerprint(request), body));
+    Receipt.Builder receipt = createReceipt();
     Map<ByteString, Long> hashes =
         body.getValueHashes().isEmpty() ? Records.hashValues(readRecords) : body.getValueHashes();
     attempts.acquireAttempt(
         changes.keySet(),
         key -> execution.findQueueEntry(key, ImmutableSet.of()),
         attempt -> attempt.commit(receipt, changes, valueReferences, hashes));
+  }
+
+  /**
+   * A delegate's receipt equals its member's, because a revival restores both from one decision.
+   */
+  private Receipt.Builder createReceipt() {
+    Change memberReceipt = Iterables.getOnlyElement(body.getMemberReceipt().values(), null);
+    return memberReceipt != null
+        ? Records.parseReceipt(memberReceipt.getReplace().getValue()).toBuilder()
+        : Receipt.newBuilder()
+            .setRequestFingerprint(
+                RequestFingerprint.markCall(RequestFingerprint.computeFingerprint(request), body));
   }
 
   /** Returns the lock request for the change of {@code key}, or null unless it is a voted key. */

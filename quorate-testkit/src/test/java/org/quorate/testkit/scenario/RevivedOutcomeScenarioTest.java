@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
@@ -141,6 +142,20 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
     assertThat(cluster.countLocks()).isZero();
   }
 
+  /** The fingerprint lets a client reject another request under the ID. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredReceiptHasFingerprintOfRequest(boolean isMember) {
+    startWithFilters(Evidence.CHOSEN, Evidence.NONE, isMember);
+    assertCommitted(
+        startCommit(client, id, TransactionRequest.newBuilder().put(CALENDAR, "ada").build()));
+
+    Record lost = reviveFrom(Evidence.CHOSEN, Evidence.NONE);
+
+    assertThat(Records.parseReceipt(lost).getRequestFingerprint()).isNotZero();
+    assertThat(getStoredRecord(cluster.getOwners(KEY).get(0), getReceiptKey(id))).isEqualTo(lost);
+  }
+
   @Test
   void keepsDelegatedCommit() {
     startWithFilters(Evidence.CHOSEN, Evidence.NONE, /* isMember= */ true);
@@ -150,9 +165,10 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
             id,
             TransactionRequest.newBuilder().expect(BAN, 0).append(HISTORY, "a").build()));
 
-    reviveFrom(Evidence.CHOSEN, Evidence.NONE);
+    Record lost = reviveFrom(Evidence.CHOSEN, Evidence.NONE);
 
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
+    assertThat(getStoredRecord(cluster.getOwners(KEY).get(0), getReceiptKey(id))).isEqualTo(lost);
   }
 
   /** Before 0.3.0, the decisions of a transaction's commit and of its abort were the same. */
