@@ -1,12 +1,13 @@
-# A member's key stays unavailable after a revival
+# A member's key stayed unavailable after a revival (fixed)
 
-**Open.** Found by an independent, model-run test. Commit e081b48a has it too, in 3 of 3 runs.
+Found by an independent, model-run test.
 
 **How it showed.** Members put 300 new keys through a gateway while one of three owners lost 20% of its incoming datagrams. The two others were killed, and `recover` succeeded.
-One to four keys could then be neither read nor written, for as long as the test watched, up to 45 s. Their IDs resolve as committed. Without the loss, or with the full invite, it did not show.
+One to four keys could then be neither read nor written, for as long as the test watched, up to 45 s. Without the loss, or with the full invite, it did not show.
 
-**Cause.** Not diagnosed. The survivor may keep a delegate's lock that it cannot settle, or a committed lock without its value.
+**Cause.** The survivor had the read lock of a committed attempt, and not its write. An owner drops such a lock once it has been overdue for 5 s. But it asks for the recovery of a
+member's lock of 20 s about every 1.5 s, and each answer restarted those 5 s.
 
-**Fix to try.** None yet. A restart and a second revival were not tried.
+**Fix.** A requested recovery counts as overdue. The lock still ends only if a quorum lacks the write.
 
-**Test.** None yet.
+**Test.** `AnnouncedCommitScenarioTest#revivalReportsNoCommitOfMemberWithoutItsWrites`, with a read lock and no delegate.

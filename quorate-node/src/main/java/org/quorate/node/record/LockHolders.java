@@ -179,9 +179,10 @@ final class LockHolders {
     return holder == null ? 0 : context.peer().getMonotonicMillis() - holder.startMillis;
   }
 
+  /** A recovery that is requested repeatedly ends each wait before its timer does. */
   boolean isOverdue(long attemptId) {
     Holder holder = holdersByAttempt.get(attemptId);
-    return holder != null && holder.isOverdue;
+    return holder != null && (holder.isOverdue || holder.startsRecovery);
   }
 
   void notifyCoordinator(long attemptId, WaitNotice notice) {
