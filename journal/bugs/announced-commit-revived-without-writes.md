@@ -1,11 +1,25 @@
-# After a revival, an ID resolves as committed with none of its writes
+# After a revival, an ID resolved as committed with none of its writes
 
-**Open.** Found by an independent, model-run test.
+Found by an independent, model-run test.
 
-**How it showed.** One of three owners loses 20% of its datagrams, and the other two are then lost. After the revival, 1 or 2 of 200 IDs resolve as committed although none of their writes applied. The revival lists them like intact commits. e081b48a does the same.
+**How it showed.** One of three owners loses 20% of its datagrams, and the other two are then lost. After the revival, 1 or 2 of 200 IDs resolve as committed although none of their writes applied. The revival lists them like intact commits.
 
-**Cause.** The survivor misses the proposal and the writes, and gets the announcement. `DecisionOwner.restoreReceipt` makes a receipt of the chosen `COMMIT` alone.
+**Cause.** The outcome and the writes reach an owner in separate messages, and a receipt named no key. The same happened with an intact receipt, and with one in a healthy shard.
 
-**Fix to try.** Expire and list an ID whose receipt was restored without its proposal, or whose committed lock lacks its value.
+| Option | Verdict |
+|---|---|
+| Expire a receipt that was restored without its proposal | Not built. A proposal carries no write any more, so an intact receipt proves nothing either |
+| Expire each recent commit that no record names | Not built. It expires every commit that a later one has overwritten |
+| Store all keys in the receipt | Not built. At 8 bytes a key, it doubles the outcomes of a booking |
+| Store the position of one written key | Chosen |
 
-**Test.** `AnnouncedCommitScenarioTest#revivalReportsNoCommitWithoutItsWrites` is expected to fail.
+**Fix.** Before a shard opens, `recover` sends its owner each listed receipt whose key is there. If the owner has neither a record that is as recent nor the attempt's change in a lock,
+every node with that receipt replaces it by an expired one of version 2. The attempt stays its writer, so other shards still apply their writes. The list marks the ID as `incomplete`.
+`model/LostWrite.tla` has the check.
+
+**Cost.** 8 bytes in each stored commit, and 9 in each `COMMIT` message. After `--create-empty`, each commit whose first key is in that shard is expired, even if the import restores its write.
+
+**What remains.** A commit of an earlier release has no position. The check covers only what the command lists: nothing with a node's invite, no commit before `--since`, and none that settles after `--open`.
+A commit that has lost only other writes stays committed, and is [listed](revival-half-applies.md).
+
+**Tests.** `AnnouncedCommitScenarioTest`. `RandomRevivalTest` asserts that each committed ID has its first write, and that no ID with that write is expired for it.

@@ -51,4 +51,7 @@ case must open. If only a minority returns, its later records look like commits 
 The command and the lost owners have the same messages in both cases, and a further round only changes which request is last. An owner that has that request and hears of no conflict
 therefore opens the shard, also after a pause, although the command has failed.
 
-**Open conditions.** The command fails because its last request, which opens the shard, gets no reply. The lost owners then return and commit. If the new owner opens the shard before it hears of them, those commits are set aside.
+**Fixed: the report.** The command said that the shard "stays closed" in that case. It now calls the result unknown, names the owner, and says to start no lost owner until a second run
+has reached that node or its directory is erased (`UnopenedRevivalScenarioTest#replyToLastRequestIsLost` checks the text).
+
+**Open conditions.** The command's result is unknown because its last request, which opens the shard, gets no reply. The lost owners then return and commit. If the new owner opens the shard before it hears of them, those commits are set aside.

@@ -27,4 +27,4 @@ that put different values, and outcomes are promised to survive the upgrade. Its
 a failed request". The open cases are `TransactionResultsTest#rejectsOtherFunctionUnderCommittedId` and
 `StoreFixtureTest#rejectsOtherRequestUnderIdWhoseReceiptHasNoFingerprint`.
 
-**Open conditions.** An app runs a Java function under an ID that a different function has committed. The call reports a commit and writes nothing. So does any request under an ID that release 0.1.0 committed, or whose proposal was lost in a revival.
+**Open conditions.** An app runs a Java function under an ID that a different function has committed. The call reports a commit and writes nothing. So does any request under an ID that release 0.1.0 committed, or whose receipt a revival has restored from a decision of an earlier release.

@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import com.google.protobuf.ByteString;
 import java.io.PrintWriter;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,15 +16,16 @@ final class InDoubtReport {
 
   static void printReport(InDoubtList list, PrintWriter output) {
     output.println("Transactions that may be half applied, with the keys that still show them:");
-    list.transactions().forEach(transaction -> output.println(formatLine(transaction)));
+    list.transactions().forEach(transaction -> output.println(formatLine(list, transaction)));
     list.omissions().forEach(omission -> output.println("The list omits " + omission + "."));
     output.flush();
   }
 
-  private static String formatLine(InDoubtList.Transaction transaction) {
+  private static String formatLine(InDoubtList list, InDoubtList.Transaction transaction) {
+    boolean hasLostWrite = !Collections.disjoint(list.lostWriteIds(), transaction.ids());
     return "  %s %s %s"
         .formatted(
-            transaction.isCommitted() ? "committed" : "undecided",
+            hasLostWrite ? "incomplete" : transaction.isCommitted() ? "committed" : "undecided",
             transaction.ids().isEmpty()
                 ? "(ID lost)"
                 : joinSorted(transaction.ids().stream().map(TransactionId::toString)),

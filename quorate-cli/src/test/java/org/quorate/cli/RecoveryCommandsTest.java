@@ -541,7 +541,13 @@ class RecoveryCommandsTest {
     assertThat(
             runCommand(ExitCodes.SUCCESS, "recover", inviteOption, "--create-empty", "--yes")
                 .output())
-        .contains("committed " + id + " \"" + survivingKey + "\"", "stays closed");
+        .contains(
+            (lostKey.compareTo(survivingKey) < 0 ? "incomplete " : "committed ")
+                + id
+                + " \""
+                + survivingKey
+                + "\"",
+            "stays closed");
 
     assertThat(runCommand(ExitCodes.ERROR, "status", inviteOption).output())
         .contains("awaits an import");

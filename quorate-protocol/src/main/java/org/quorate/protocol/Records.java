@@ -248,7 +248,7 @@ public final class Records {
         record.getVersion(), record.hasValue() ? record.getValue().toByteArray() : null);
   }
 
-  /** Returns the receipt in {@code record}, which has a receipt key and version 1. */
+  /** Returns the receipt in {@code record}, which has a receipt key and a value. */
   public static Receipt parseReceipt(Record record) {
     return parseReceipt(record.getValue());
   }
@@ -260,6 +260,13 @@ public final class Records {
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalArgumentException("malformed receipt", exception);
     }
+  }
+
+  /** Returns {@code receipt} without the fields that would confirm guesses of its request. */
+  public static Receipt redactReceipt(Receipt receipt) {
+    return receipt.getAborted()
+        ? receipt
+        : receipt.toBuilder().clearRequestFingerprint().clearFirstWritePosition().build();
   }
 
   /** Returns the outcome that a receipt's record implies for {@code attemptId}. */

@@ -29,7 +29,7 @@ import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.CommitListRequest;
 import org.quorate.protocol.wire.Message;
 
-/** Reads the pages of an {@link InDoubtList} from some nodes. */
+/** Reads the pages of an {@link InDoubtList} from some nodes, and has their receipts checked. */
 final class InDoubtCollector {
   /** {@code attemptId} is 0 for the keys of all guarded updates at {@code timestamp}. */
   private record CommitId(long timestamp, long attemptId) {}
@@ -39,6 +39,7 @@ final class InDoubtCollector {
   private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
 
   private final PeerContext context;
+  private final LostCommitExpiry expiry;
   private final long mergedTimestamp;
   private final CommitListRequest firstRequest;
   private final Consumer<InDoubtList> callback;
@@ -48,16 +49,19 @@ final class InDoubtCollector {
       new TreeMap<>(
           Comparator.comparingLong(CommitId::timestamp)
               .thenComparing(CommitId::attemptId, Long::compareUnsigned));
+  private final Set<TransactionId> lostWriteIds = new LinkedHashSet<>();
   private final Set<String> omissions = new TreeSet<>();
   private int runningCount;
 
   /** Creates a collector of all lock holders, and of the commits from {@code minTimestamp} on. */
   InDoubtCollector(
       PeerContext context,
+      LostCommitExpiry expiry,
       long mergedTimestamp,
       long minTimestamp,
       Consumer<InDoubtList> callback) {
     this.context = context;
+    this.expiry = expiry;
     this.mergedTimestamp = mergedTimestamp;
     this.firstRequest =
         CommitListRequest.newBuilder()
@@ -93,6 +97,7 @@ final class InDoubtCollector {
               mergedTimestamp,
               ImmutableList.copyOf(
                   Iterables.concat(lockHoldersById.values(), commitsById.values())),
+              lostWriteIds,
               omissions));
     }
   }
@@ -139,12 +144,30 @@ final class InDoubtCollector {
 
   private void handlePage(Peer node, CommitListRequest request, @Nullable Message reply) {
     if (reply == null || reply.getCommitListReply().getCoveredEnd() <= request.getStart()) {
-      omissions.add("some rows of " + node + ", which stopped answering");
-      finishNode();
+      omitNode(node);
       return;
     }
     CommitListReply page = reply.getCommitListReply();
     page.getEntriesList().forEach(this::addEntry);
+    expiry.expireCommits(
+        node,
+        page.getEntriesList(),
+        expired -> {
+          if (expired == null) {
+            omitNode(node);
+            return;
+          }
+          expired.forEach(entry -> addEntry(entry.toBuilder().setHasLostWrite(true).build()));
+          requestNextPage(node, request, page);
+        });
+  }
+
+  private void omitNode(Peer node) {
+    omissions.add("some rows of " + node + ", which stopped answering");
+    finishNode();
+  }
+
+  private void requestNextPage(Peer node, CommitListRequest request, CommitListReply page) {
     if (page.getCoveredEnd() < request.getEnd()) {
       requestPage(node, request.toBuilder().setStart(page.getCoveredEnd()).build());
     } else if (page.getNextPeriod() > request.getPeriod()) {
@@ -171,6 +194,9 @@ final class InDoubtCollector {
     if (!id.isEmpty()) {
       transaction.ids().add(TransactionId.fromByteArray(id.toByteArray()));
     }
+    if (entry.getHasLostWrite()) {
+      lostWriteIds.add(TransactionId.fromByteArray(id.toByteArray()));
+    }
     if (!entry.getKey().isEmpty()) {
       transaction.keys().add(entry.getKey());
     }
@@ -184,7 +210,7 @@ final class InDoubtCollector {
     CommitId first = commitsById.firstKey();
     CommitId last = commitsById.lastKey();
     boolean removesFirst = mergedTimestamp - first.timestamp() > last.timestamp() - mergedTimestamp;
-    commitsById.remove(removesFirst ? first : last);
+    lostWriteIds.removeAll(requireNonNull(commitsById.remove(removesFirst ? first : last)).ids());
     omissions.add(
         "the "
             + (removesFirst ? "earliest" : "latest")

@@ -8,13 +8,17 @@ import org.quorate.api.TransactionId;
 /**
  * The transactions that a revival may have left half applied: those that hold a lock, those of a
  * closed shard that have no outcome, and every commit that the survivors may have missed. A receipt
- * names no keys, so the list includes transactions that never touched a lost shard.
+ * identifies only one key, so the list includes transactions that never touched a lost shard.
  *
  * @param mergedTimestamp the survivors' latest commit timestamp, in the shard where it is lowest
+ * @param lostWriteIds the IDs in {@code transactions} that are expired, because a write is lost
  * @param omissions what the list lacks, each as a noun phrase
  */
 public record InDoubtList(
-    long mergedTimestamp, List<Transaction> transactions, Set<String> omissions) {
+    long mergedTimestamp,
+    List<Transaction> transactions,
+    Set<TransactionId> lostWriteIds,
+    Set<String> omissions) {
   /**
    * What survives of one transaction. A record does not name its last guarded update, so if several
    * transactions share that timestamp, such keys form an entry with all of their IDs.

@@ -8,7 +8,7 @@ import org.quorate.protocol.Shards;
  * The result of a {@link RevivalSettlement}.
  *
  * @param openedShards the shards whose revival has finished; an empty one still awaits its import
- * @param failures one sentence for each shard that stays closed
+ * @param failures one sentence for each shard that stays closed, or whose result is unknown
  * @param inDoubt null if no shard was closed, or if the settlement failed before the listing
  */
 public record RevivalReport(

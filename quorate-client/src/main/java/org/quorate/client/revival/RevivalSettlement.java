@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -56,6 +57,7 @@ public final class RevivalSettlement {
 
   private final PeerContext context;
   private final NetworkStatus status;
+  private final List<Route> knownRoutes;
   private final Options options;
   private final Consumer<RevivalReport> callback;
   private final List<Configuration> closed;
@@ -70,6 +72,7 @@ public final class RevivalSettlement {
       Consumer<RevivalReport> callback) {
     this.context = context;
     this.status = status;
+    this.knownRoutes = status.listKnownRoutes();
     this.options = options;
     this.callback = callback;
     this.closed =
@@ -124,28 +127,44 @@ public final class RevivalSettlement {
         period == null
             ? mergedTimestamp - RECONCILIATION_MARGIN_MICROS
             : context.clock().getTimestamp() - TimeUnit.MILLISECONDS.toMicros(period.toMillis());
-    new InDoubtCollector(context, mergedTimestamp, minTimestamp, this::openShards)
+    // The operator may yet keep the lost chain of a conflict, which has the missing writes.
+    LostCommitExpiry expiry =
+        new LostCommitExpiry(
+            context,
+            ImmutableList.copyOf(
+                Iterables.filter(
+                    closed, configuration -> describeConflict(configuration) == null)));
+    new InDoubtCollector(
+            context, expiry, mergedTimestamp, minTimestamp, listed -> openShards(listed, expiry))
         .start(status.nodes());
   }
 
-  private void openShards(InDoubtList listed) {
+  /** Returns why the lost chain keeps {@code configuration} from opening, or null. */
+  private @Nullable String describeConflict(Configuration configuration) {
+    // Its owner may not have heard of the conflict.
+    if (Iterables.any(
+        knownRoutes,
+        route ->
+            Shards.overlaps(route.getShard(), configuration.getRoute().getShard())
+                && RevivalIds.hasOvertaken(route, configuration.getRoute()))) {
+      return "its lost owners have a later epoch; keep one branch";
+    }
+    if (hasLostMajorityReturned(configuration)) {
+      return "a majority of its lost owners has returned, and may have later commits. Keep one branch once \"quorate status\" shows two, or stop those owners to discard their commits";
+    }
+    return null;
+  }
+
+  private void openShards(InDoubtList listed, LostCommitExpiry expiry) {
     inDoubt = listed;
     options.onListed().accept(listed);
-    List<Route> knownRoutes = status.listKnownRoutes();
     for (Configuration configuration : closed) {
-      // Its owner may not have heard of the conflict.
-      if (Iterables.any(
-          knownRoutes,
-          route ->
-              Shards.overlaps(route.getShard(), configuration.getRoute().getShard())
-                  && RevivalIds.hasOvertaken(route, configuration.getRoute()))) {
-        addFailure(configuration, "its lost owners have a later epoch; keep one branch");
-        continue;
-      }
-      if (hasLostMajorityReturned(configuration)) {
-        addFailure(
-            configuration,
-            "a majority of its lost owners has returned, and may have later commits. Keep one branch once \"quorate status\" shows two, or stop those owners to discard their commits");
+      String cause =
+          expiry.hasFailed(configuration)
+              ? "its owner stopped answering or restarted"
+              : describeConflict(configuration);
+      if (cause != null) {
+        addFailure(configuration, cause);
         continue;
       }
       new StepPoll(
@@ -159,14 +178,7 @@ public final class RevivalSettlement {
                   openedShards.add(configuration.getRoute().getShard());
                   reportIfFinished();
                 } else {
-                  addFailure(
-                      configuration,
-                      (reply.getResult() == ReviveReply.Result.STALLED
-                              ? "its owner has made no progress for "
-                                  + Revival.STALL_TIMEOUT_MILLIS / 1_000
-                                  + " s; see its log"
-                              : "its owner stopped answering or restarted")
-                          + ". That node may still open the shard, so start it, or erase its directory, before you start any lost owner");
+                  addUnknownResult(configuration, reply.getResult());
                 }
               })
           .sendRequest();
@@ -197,6 +209,22 @@ public final class RevivalSettlement {
         RevivalReport.formatShard(configuration.getRoute().getShard())
             + " stays closed, because "
             + cause);
+    reportIfFinished();
+  }
+
+  /** The owner may have received the request that opens its shard. */
+  private void addUnknownResult(Configuration configuration, ReviveReply.Result result) {
+    failures.add(
+        String.format(
+            Locale.ROOT,
+            "the result for %s is unknown: it may have opened, or may still open, because its owner %s %s."
+                + " Start no lost owner, because an opened shard replaces their later commits. First"
+                + " make that node reachable and run this command again, or stop it and erase its directory",
+            RevivalReport.formatShard(configuration.getRoute().getShard()),
+            Peer.decode(configuration.getRoute().getOwners(0)),
+            result == ReviveReply.Result.STALLED
+                ? "has made no progress for " + Revival.STALL_TIMEOUT_MILLIS / 1_000 + " s"
+                : "stopped answering or restarted"));
     reportIfFinished();
   }
 

@@ -5,6 +5,7 @@ import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.runtime.ForwardingNetwork;
 import org.quorate.protocol.runtime.Network;
@@ -82,8 +83,6 @@ public final class FingerprintFilter extends ForwardingNetwork {
   }
 
   private static Decision removeFingerprint(Decision decision) {
-    return decision.toBuilder()
-        .setReceipt(decision.getReceipt().toBuilder().clearRequestFingerprint())
-        .build();
+    return decision.toBuilder().setReceipt(Records.redactReceipt(decision.getReceipt())).build();
   }
 }

@@ -189,15 +189,9 @@ final class ReadService {
 
   /** A receipt's fingerprint would confirm guesses of the values that its request wrote. */
   private static Record hideFingerprint(Record record) {
-    return Keys.isReceiptKey(record.getKey())
-            && record.hasValue()
-            && !Records.parseReceipt(record).getAborted()
+    return Keys.isReceiptKey(record.getKey()) && record.hasValue()
         ? record.toBuilder()
-            .setValue(
-                Records.parseReceipt(record).toBuilder()
-                    .clearRequestFingerprint()
-                    .build()
-                    .toByteString())
+            .setValue(Records.redactReceipt(Records.parseReceipt(record)).toByteString())
             .build()
         : record;
   }

@@ -122,23 +122,33 @@ final class CommitPages {
     }
     if (!isReceipt) {
       addEntry(ByteString.EMPTY, record.getKey(), record.getTimestamp(), record.getWriter());
-    } else if (!NodeStore.parseValue(Receipt.parser(), record.getValue()).getAborted()) {
+      return;
+    }
+    Receipt receipt = NodeStore.parseValue(Receipt.parser(), record.getValue());
+    boolean hasLostWrite = record.getVersion() == LostCommits.EXPIRED_RECEIPT_VERSION;
+    if (!receipt.getAborted() || hasLostWrite) {
       addEntry(
-          Keys.getTransactionId(record.getKey()),
-          ByteString.EMPTY,
-          record.getTimestamp(),
-          record.getWriter());
+          CommitListReply.Entry.newBuilder()
+              .setTransactionId(Keys.getTransactionId(record.getKey()))
+              .setTimestamp(record.getTimestamp())
+              .setAttemptId(record.getWriter())
+              .setFirstWritePosition(receipt.getFirstWritePosition())
+              .setHasLostWrite(hasLostWrite)
+              .build());
     }
   }
 
   private void addEntry(ByteString transactionId, ByteString key, long timestamp, long attemptId) {
-    CommitListReply.Entry entry =
+    addEntry(
         CommitListReply.Entry.newBuilder()
             .setTransactionId(transactionId)
             .setKey(key)
             .setTimestamp(timestamp)
             .setAttemptId(attemptId)
-            .build();
+            .build());
+  }
+
+  private void addEntry(CommitListReply.Entry entry) {
     reply.addEntries(entry);
     byteCount += entry.getSerializedSize();
   }

@@ -2,6 +2,7 @@ package org.quorate.node.restore;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.LiveRow;
@@ -65,13 +66,21 @@ public final class RevivalCompletion {
     return raisedRecordCount;
   }
 
+  /** Returns the acting replica that continues the {@code revived} route, or null. */
+  static @Nullable Replica findRevivedReplica(ShardContext context, Route revived) {
+    Replica replica = context.replicas().findLatestReplica(Shards.getStart(revived.getShard()));
+    return replica == null
+            || !replica.isActing()
+            || Epochs.getGeneration(replica.getId().getEpoch())
+                != Epochs.getGeneration(revived.getEpoch())
+        ? null
+        : replica;
+  }
+
   /** Answers a FINISH request for the {@code revived} route. */
   Result pollCompletion(Route revived) {
-    Replica replica = context.replicas().findLatestReplica(Shards.getStart(revived.getShard()));
-    if (replica == null
-        || !replica.isActing()
-        || Epochs.getGeneration(replica.getId().getEpoch())
-            != Epochs.getGeneration(revived.getEpoch())) {
+    Replica replica = findRevivedReplica(context, revived);
+    if (replica == null) {
       return Result.FAILED;
     }
     if (!replica.isActive()) {

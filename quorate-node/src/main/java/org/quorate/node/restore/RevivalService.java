@@ -73,6 +73,7 @@ public final class RevivalService {
     Route route = request.getConfiguration().getRoute();
     checkArgument(
         request.getStep() == ReviveRequest.Step.MARK_IMPORT
+                || request.getStep() == ReviveRequest.Step.EXPIRE_COMMITS
             ? Shards.isValid(route.getShard())
             : ((Configurations.decodeOwners(request.getConfiguration()).size() == 1
                         && Epochs.getGeneration(route.getEpoch()) > 0)
@@ -80,6 +81,7 @@ public final class RevivalService {
                 && request.getSourcesCount() + request.getDivergedPeersCount() <= MAX_SOURCE_COUNT,
         "invalid revival of shard %s",
         route.getShard());
+    ReviveReply.Builder answer = ReviveReply.newBuilder();
     Result result =
         switch (request.getStep()) {
           case CHECK -> pollLossCheck(request);
@@ -89,6 +91,10 @@ public final class RevivalService {
           case ACTIVATE -> pollActivation(request);
           case CONFIRM -> confirmMerge(request.getConfiguration());
           case FINISH -> completion.pollCompletion(route);
+          case FIND_LOST_WRITES ->
+              LostCommits.findLostWrites(
+                  context, route, request.getCommitsList(), answer::addLostCommits);
+          case EXPIRE_COMMITS -> LostCommits.expireCommits(context, request.getCommitsList());
           case OPEN -> requestOpening(request.getConfiguration());
           case MARK_IMPORT -> requestImportMark(route, request.getExportMillis());
           case UNRECOGNIZED -> throw new IllegalArgumentException("unknown revival step");
@@ -96,7 +102,7 @@ public final class RevivalService {
     Message.Builder reply =
         Message.newBuilder()
             .setReviveReply(
-                ReviveReply.newBuilder()
+                answer
                     .setResult(result)
                     .setClockMillis(context.peer().clock().getMillis())
                     .setRaisedRecordCount(completion.getRaisedRecordCount()));

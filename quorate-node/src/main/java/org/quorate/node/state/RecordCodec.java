@@ -218,8 +218,8 @@ public final class RecordCodec {
   }
 
   /**
-   * Returns the timestamp's offset from the ID's time with the flags, the attempt and any
-   * fingerprint.
+   * Returns the timestamp's offset from the ID's time with the flags, the attempt, any fingerprint,
+   * and after that any position of the first write.
    */
   private static ByteString packOutcome(Record record) {
     Receipt receipt = Records.parseReceipt(record);
@@ -229,16 +229,20 @@ public final class RecordCodec {
             | PACKED_FLAG
             | (receipt.getAborted() ? ABORTED_FLAG : 0);
     long fingerprint = receipt.getRequestFingerprint();
+    long position = fingerprint == 0 ? 0 : receipt.getFirstWritePosition();
     byte[] packed =
         new byte
             [CodedOutputStream.computeUInt64SizeNoTag(header)
-                + (fingerprint == 0 ? 1 : 2) * Long.BYTES];
+                + (fingerprint == 0 ? 1 : position == 0 ? 2 : 3) * Long.BYTES];
     CodedOutputStream output = CodedOutputStream.newInstance(packed);
     try {
       output.writeUInt64NoTag(header);
       output.writeFixed64NoTag(record.getWriter());
       if (fingerprint != 0) {
         output.writeFixed64NoTag(fingerprint);
+      }
+      if (position != 0) {
+        output.writeFixed64NoTag(position);
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -260,6 +264,7 @@ public final class RecordCodec {
           Receipt.newBuilder()
               .setAborted((header & ABORTED_FLAG) != 0)
               .setRequestFingerprint(input.isAtEnd() ? 0 : input.readFixed64())
+              .setFirstWritePosition(input.isAtEnd() ? 0 : input.readFixed64())
               .build();
       return Record.newBuilder()
           .setKey(key)

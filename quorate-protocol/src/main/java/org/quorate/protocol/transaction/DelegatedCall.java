@@ -11,6 +11,7 @@ import org.quorate.api.Limits;
 import org.quorate.api.Principal;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.rpc.Admission;
@@ -25,7 +26,6 @@ import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.DelegationReply.State;
 import org.quorate.protocol.wire.DelegationRequest.Kind;
-import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 
 /**
@@ -356,10 +356,11 @@ public final class DelegatedCall implements TransactionBody {
   }
 
   @Override
-  public Map<ByteString, Change> getMemberReceipt() {
+  public Map<ByteString, Change> getMemberReceipt(TransactionRequest request) {
     return ImmutableMap.of(
         Keys.getReceiptKey(getMemberTransactionId()),
         RequestPlanner.createReceiptChange(
-            Receipt.newBuilder().setRequestFingerprint(step.getFingerprint())));
+            RequestPlanner.createReceipt(request, context.routes())
+                .setRequestFingerprint(step.getFingerprint())));
   }
 }

@@ -131,7 +131,7 @@ final class RequestCommit {
     }
     Map<ByteString, Change> changes =
         RequestPlanner.createChanges(request, readRecords.keySet(), records);
-    changes.putAll(body.getMemberReceipt());
+    changes.putAll(body.getMemberReceipt(request));
     Map<ByteString, ByteString> values = ValueUpload.selectValues(changes);
     if (values.isEmpty() || values.equals(uploadedValues)) {
       commitChanges(changes, Maps.filterKeys(references, values::containsKey));
@@ -179,10 +179,10 @@ final class RequestCommit {
    * A delegate's receipt equals its member's, because a revival restores both from one decision.
    */
   private Receipt.Builder createReceipt() {
-    Change memberReceipt = Iterables.getOnlyElement(body.getMemberReceipt().values(), null);
+    Change memberReceipt = Iterables.getOnlyElement(body.getMemberReceipt(request).values(), null);
     return memberReceipt != null
         ? Records.parseReceipt(memberReceipt.getReplace().getValue()).toBuilder()
-        : Receipt.newBuilder()
+        : RequestPlanner.createReceipt(request, context.routes())
             .setRequestFingerprint(
                 RequestFingerprint.markCall(RequestFingerprint.computeFingerprint(request), body));
   }

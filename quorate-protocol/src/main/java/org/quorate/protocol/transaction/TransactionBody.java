@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.quorate.api.Principal;
+import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Change;
 
@@ -61,7 +62,7 @@ public interface TransactionBody {
   }
 
   /** Returns, for a delegate, the member's receipt, which it commits like a record. */
-  default Map<ByteString, Change> getMemberReceipt() {
+  default Map<ByteString, Change> getMemberReceipt(TransactionRequest request) {
     return ImmutableMap.of();
   }
 

@@ -1,26 +1,150 @@
 package org.quorate.testkit.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
-import org.quorate.testing.KnownBugError;
+import org.quorate.api.Permission;
+import org.quorate.api.Principal;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.client.revival.InDoubtList;
+import org.quorate.client.revival.RevivalReport;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
+import org.quorate.testkit.simulation.network.Partition;
 
-/** The survivor of a shard has heard of a commit, and has none of its writes. */
-class AnnouncedCommitScenarioTest extends Scenario {
-  @Test
-  @ExpectedToFail(
-      value = "announced-commit-revived-without-writes",
-      withExceptions = KnownBugError.class)
-  void revivalReportsNoCommitWithoutItsWrites() {
+/** The outcome of a commit survives a revival, and none of its writes does. */
+class AnnouncedCommitScenarioTest extends ShardedScenario {
+  /** What the survivor receives beside the outcome. */
+  enum Delivery {
+    NOTHING,
+    PROPOSAL,
+    READ_LOCK;
+
+    Predicate<Envelope> matchMessages() {
+      return switch (this) {
+        case NOTHING -> envelope -> false;
+        case PROPOSAL -> Messages.REGISTER_REQUEST;
+        case READ_LOCK -> Messages.LOCK_REQUEST.and(Messages.CHANGE.negate());
+      };
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void revivalReportsNoCommitWithoutItsWrites(Delivery delivery) {
     startCluster(3, createSettings().withoutInvariantChecks());
+    Call call = commitBesideSurvivor(addClient(), createBlindPut("7"), delivery);
+
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(inDoubt.lostWriteIds()).containsExactly(call.id());
+    assertThat(startCommit(addClient(), call.id(), createBlindPut("7")).awaitResult())
+        .isInstanceOf(TransactionResult.Expired.class);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
+  }
+
+  /** A delegate commits the update of a member, who coordinates its put itself. */
+  @CartesianTest
+  void revivalReportsNoCommitOfMemberWithoutItsWrites(
+      @CartesianTest.Values(booleans = {false, true}) boolean isDelegated,
+      @CartesianTest.Enum Delivery delivery) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    Principal member =
+        Principal.createMember(
+            "ada", List.of(Permission.parse((isDelegated ? "read,debit:" : "read,write:") + KEY)));
+    Call call =
+        commitBesideSurvivor(
+            cluster.addClient(member),
+            isDelegated ? createDecrement() : createBlindPut("7"),
+            delivery);
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
+    assertCommitted(startCommit(createBlindPut("8")));
+  }
+
+  @Test
+  void expiresOnlyLostCommitInHealthyDecisionShard() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
     SimulatedClient client = addClient();
-    dropMessages(matchRecipients(nodeC).and(Messages.ANNOUNCEMENT.or(Messages.HEARTBEAT).negate()));
-    Call call = startCommit(client, createBlindPut("7"));
+    Call overwritten = startCommit(client, createRemoteId(client), createBlindPut("9"));
+    assertCommitted(overwritten);
+    writeRecords(Map.of(KEY, "8"));
+    Partition partition = cluster.isolatePeers(keyOwners.subList(4, 7));
+    Call lost = startCommit(client, createRemoteId(client), createBlindPut("7"));
+    assertCommitted(lost);
+    runSeconds(1);
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    partition.heal();
+    runSeconds(15);
+
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
+
+    assertThat(inDoubt.lostWriteIds()).containsExactly(lost.id());
+    assertThat(resolveOutcome(lost.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(resolveOutcome(overwritten.id())).isEqualTo(Outcome.COMMITTED);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "8");
+  }
+
+  @Test
+  void shardStaysClosedUntilItsCommitsAreChecked() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    Call call = commitBesideSurvivor(addClient(), createBlindPut("7"), Delivery.NOTHING);
+    MessageRule checks = dropMessages(matchStep(ReviveRequest.Step.FIND_LOST_WRITES));
+
+    RevivalReport report = cluster.addClient().startRecovery().awaitResult();
+
+    assertThat(report.failures()).singleElement().asString().contains("stays closed");
+    checks.remove();
+    recoverShards();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+  }
+
+  @Test
+  void nextCommandListsIdThatInterruptedCommandHasExpired() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    Call call = commitBesideSurvivor(addClient(), createBlindPut("7"), Delivery.NOTHING);
+    SimulatedClient operator = cluster.addClient();
+    operator.startRecovery();
+    waitUntil(() -> getStoredRecord(nodeC, getReceiptKey(call.id())).getVersion() > 0);
+    MessageRule openings = dropMessages(matchStep(ReviveRequest.Step.FINISH));
+    awaitMatches(openings, 1);
+    operator.crash();
+    openings.remove();
+
+    assertThat(requireNonNull(recoverShards().inDoubt()).lostWriteIds()).containsExactly(call.id());
+  }
+
+  /** Commits {@code request} on A and B, which are then lost. */
+  private Call commitBesideSurvivor(
+      SimulatedClient client, TransactionRequest request, Delivery delivery) {
+    dropMessages(
+        matchRecipients(nodeC)
+            .and(
+                Messages.ANNOUNCEMENT
+                    .or(Messages.HEARTBEAT)
+                    .or(delivery.matchMessages())
+                    .negate()));
+    Call call = startCommit(client, request);
     assertCommitted(call);
     runSeconds(1);
     client.crash();
@@ -30,12 +154,11 @@ class AnnouncedCommitScenarioTest extends Scenario {
     removeNetworkFaults();
     cluster.setBootstrapNodes(List.of(nodeC));
     runSeconds(15);
+    return call;
+  }
 
-    recoverShards();
-
-    Outcome outcome = resolveOutcome(call.id());
-    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
-    KnownBugError.throwIf(outcome == Outcome.COMMITTED);
-    assertThat(outcome).isEqualTo(Outcome.EXPIRED);
+  private static Predicate<Envelope> matchStep(ReviveRequest.Step step) {
+    return matchMessage(Message::hasReviveRequest)
+        .and(matchMessage(message -> message.getReviveRequest().getStep() == step));
   }
 }

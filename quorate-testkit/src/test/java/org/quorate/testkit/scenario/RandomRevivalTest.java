@@ -63,6 +63,7 @@ class RandomRevivalTest extends Scenario {
   private final Set<TransactionId> lostOutcomeIds = new HashSet<>();
 
   private final Set<ByteString> listedIds = new HashSet<>();
+  private final Set<TransactionId> expiredCommitIds = new HashSet<>();
   private Random random;
   private LedgerLoad load;
 
@@ -93,6 +94,8 @@ class RandomRevivalTest extends Scenario {
     load = new LedgerLoad(cluster);
     List<Envelope> pages = watchMessages(Messages.matchMessage(Message::hasCommitListReply));
 
+    List<Envelope> replies = watchMessages(Messages.matchMessage(Message::hasReviveReply));
+
     for (int count = random.nextInt(1, 3); count > 0; count--) {
       loseAndReviveMajority(losesBreaks);
     }
@@ -101,6 +104,11 @@ class RandomRevivalTest extends Scenario {
     for (Envelope page : pages) {
       for (CommitListReply.Entry listed : page.message().getCommitListReply().getEntriesList()) {
         listedIds.add(listed.getTransactionId());
+      }
+    }
+    for (Envelope reply : replies) {
+      for (CommitListReply.Entry lost : reply.message().getReviveReply().getLostCommitsList()) {
+        expiredCommitIds.add(TransactionId.fromByteArray(lost.getTransactionId().toByteArray()));
       }
     }
     load.entries.forEach(entry -> checkEntry(entry, records));
@@ -265,6 +273,15 @@ class RandomRevivalTest extends Scenario {
     Outcome outcome =
         Iterables.getLast(cluster.getClients()).startResolveOutcome(entry.id()).awaitResult();
     assertThat(outcome).isNotEqualTo(Outcome.UNKNOWN);
+    String firstKey = Collections.min(entry.keys());
+    if (outcome == Outcome.COMMITTED) {
+      assertThat(LedgerLoad.getText(records, firstKey)).as("%s", entry).contains(entry.token());
+    } else if (expiredCommitIds.contains(entry.id())) {
+      assertThat(outcome).isEqualTo(Outcome.EXPIRED);
+      assertThat(LedgerLoad.getText(records, firstKey)).doesNotContain(entry.token());
+      // Its other writes have to apply like those of any commit.
+      outcome = Outcome.COMMITTED;
+    }
     ByteString receiptKey = getReceiptKey(entry.id());
     if (outcome != Outcome.ABORTED && lostKeys.containsEntry(entry.id(), receiptKey)) {
       return;

@@ -40,6 +40,13 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
   private static final Predicate<Envelope> ANNOUNCEMENT =
       matchMessage(Message::hasOutcomeAnnouncement);
 
+  private static final Predicate<Envelope> RECORD_WRITE =
+      Messages.CHANGE.and(
+          matchMessage(
+              message ->
+                  message.getLockRequest().getEntriesList().stream()
+                      .noneMatch(entry -> Keys.isReceiptKey(entry.getKey()))));
+
   /** What a survivor stores of an attempt. */
   enum Evidence {
     NONE,
@@ -159,11 +166,9 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
   @Test
   void keepsDelegatedCommit() {
     startWithFilters(Evidence.CHOSEN, Evidence.NONE, /* isMember= */ true);
+    // A write would reach a survivor only together with the lock of the member's receipt.
     assertCommitted(
-        startCommit(
-            client,
-            id,
-            TransactionRequest.newBuilder().expect(BAN, 0).append(HISTORY, "a").build()));
+        startCommit(client, id, TransactionRequest.newBuilder().expect(BAN, 0).build()));
 
     Record lost = reviveFrom(Evidence.CHOSEN, Evidence.NONE);
 
@@ -204,7 +209,9 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
       // A survivor gets no votes, so it accepts once the coordinator has counted them.
       dropMessages(matchMessage(Message::hasVoteCopy));
     }
-    dropMessages(matchRecipients(nodeA).and(first.matchDeliveredMessages().negate()));
+    // A revival expires a commit whose write is lost.
+    dropMessages(
+        matchRecipients(nodeA).and(first.matchDeliveredMessages().or(RECORD_WRITE).negate()));
     dropMessages(matchRecipients(nodeB).and(second.matchDeliveredMessages().negate()));
   }
 

@@ -289,6 +289,8 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     cluster.waitUntil(condition, Duration.ofMinutes(5));
     commitDuringFault(Fault.PARTITION, survivors);
     boolean hasFailed = !recovery.awaitResult().failures().isEmpty();
+    assertThat(recovery.awaitResult().failures())
+        .allSatisfy(failure -> assertThat(failure).contains("is unknown", "Start no lost owner"));
 
     endFault(Fault.PARTITION, survivors);
 

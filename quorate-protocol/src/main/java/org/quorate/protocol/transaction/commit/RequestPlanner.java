@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Locale;
@@ -21,6 +22,7 @@ import org.quorate.api.Write;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
@@ -185,6 +187,14 @@ public final class RequestPlanner {
     checked.forEach(
         (key, replace) -> changes.put(key, Change.newBuilder().setReplace(replace).build()));
     return changes;
+  }
+
+  /** Returns the receipt of {@code request}, without its fingerprint. */
+  public static Receipt.Builder createReceipt(TransactionRequest request, RouteCache routes) {
+    Set<String> keys = request.getWrites().keySet();
+    return Receipt.newBuilder()
+        .setFirstWritePosition(
+            keys.isEmpty() ? 0 : routes.computePosition(Keys.encodeKey(Collections.min(keys))));
   }
 
   /** Returns the change that writes {@code receipt}. */

@@ -106,7 +106,7 @@ public final class VersionInvariant implements MessageObserver {
     }
     if (Keys.isReceiptKey(key) && record.hasValue()) {
       Receipt receipt = Records.parseReceipt(record);
-      Receipt redacted = receipt.toBuilder().clearRequestFingerprint().build();
+      Receipt redacted = Records.redactReceipt(receipt);
       redactedReceipts.checkValue(new Version(key, record.getVersion()), redacted, sender);
       if (mayOmitFingerprint && receipt.equals(redacted)) {
         return;
