@@ -84,7 +84,24 @@ The far columns use estimated capacities. A closed loop of 256 from an idle star
 A and C each failed one test of `OrphanOverloadScenarioTest`. C is the commit "Serve admitted callers first, and refuse a step's
 excess at once", and B its successor.
 
-**Test.** `CpuOverloadScenarioTest` has the regression tests, among them
+**A fifth cause,** found when [conditional writes](../conditional-writes.md) made the collapse outlast the load again. A node served all waiting datagrams of one client in a row.
+Those were copies of one first round and of one route request, so it spent several rejections on each client, while the datagrams of most other clients expired.
+
+**Its fix.** A client with few waiting datagrams gets one in each turn (`FairQueue`). The long turn remains for co-owners and for busy clients such as gateways.
+
+| Build; seeds 1 to 4 on 3 nodes, and 1 and 2 on 7 | At 5 times, commits in seconds 16 to 21 | At 20 times, commits in 30 s | Last refusal after that load, s |
+|---|---|---|---|
+| Conditional writes, seed 1 | 18 | | 5.4 |
+| A route request goes to one node under overload | 46 to 56 | 53 and 79 | 4.6 and 4.7 |
+| Also, the lookup of a cached route is not retransmitted under overload | 39 to 66 | 113 and 123 | 3.1 and 4.8 |
+| Also, that lookup is retransmitted only after 1.2 s | 66 to 101 | 159 and 167 | 5.6 and 6.0 |
+| **Only the short turn** | 118 to 179 | 262 and 337 | 2.8 and 3.4 |
+| The short turn, and the three changes of lookups | 100 to 165 | 303 and 323 | 1.2 and 5.3 |
+
+The wrong guess was that the route requests, the most frequent message, were the cause. With the short turn, 12 more seeds had 106 to 166 commits, and 8 more a last refusal after 1.8 to 4.4 s.
+Before conditional writes, the first column had 225 to 256.
+
+**Test.** `FairQueueTest#servesEachClientOnceBeforeRetransmissions` covers the turn. `CpuOverloadScenarioTest` has the regression tests, among them
 `verySlowNodesSettleEveryIdOfFloodAndServeAgain`. `LoadStepScenarioTest.keepsCommittingAfterStepFromManyClients`
 is expected to fail: in seconds 2 to 7 of a step from 25 to 500 calls a second from 4,000 clients, few calls commit.
 From 50 clients, 139 did. `commitsAgainWhileStepFromManyClientsLasts` has 8 commits without the last fix.

@@ -32,6 +32,12 @@ public final class FairQueue<T> {
    */
   static final int DATAGRAMS_PER_TURN = 128;
 
+  /**
+   * A client with fewer datagrams gets one in each turn. In a backlog, the others are mostly copies
+   * of its request, and one rejection for each client ends an overload sooner than several for few.
+   */
+  static final int MIN_DATAGRAMS_FOR_LONG_TURN = 16;
+
   /** Approximates the heap that a queued datagram uses beyond its length. */
   private static final int ENTRY_HEAP_BYTES = 256;
 
@@ -131,7 +137,8 @@ public final class FairQueue<T> {
     totalBytes -= entry.bytes();
     if (source.datagrams.isEmpty()) {
       sources.remove(order.remove().address);
-    } else if (++source.servedCount % DATAGRAMS_PER_TURN == 0) {
+    } else if (++source.servedCount % DATAGRAMS_PER_TURN == 0
+        || (order == serviceOrder && source.datagrams.size() < MIN_DATAGRAMS_FOR_LONG_TURN)) {
       order.add(order.remove());
     }
     return entry;

@@ -31,6 +31,21 @@ class FairQueueTest {
   }
 
   @Test
+  void servesEachClientOnceBeforeRetransmissions() {
+    FairQueue<byte[]> queue = new FairQueue<>(new Counters());
+    InetSocketAddress first = new InetSocketAddress("127.0.0.1", 1);
+    InetSocketAddress second = new InetSocketAddress("127.0.0.1", 2);
+    for (InetSocketAddress source : List.of(first, first, first, second, second)) {
+      queue.addDatagram(source, new byte[1], 1, 0);
+    }
+
+    List<InetSocketAddress> served = new ArrayList<>();
+    queue.serveBatch(0, (source, datagram) -> served.add(source));
+
+    assertThat(served).containsExactly(first, second, first, second, first);
+  }
+
+  @Test
   void servesPrioritySourceFirstAndOthersInTheSameBatch() {
     FairQueue<byte[]> queue = new FairQueue<>(new Counters());
     InetSocketAddress client = new InetSocketAddress("127.0.0.1", 1);
