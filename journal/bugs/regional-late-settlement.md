@@ -28,5 +28,6 @@ Runs of `regional` on 100 and 400 nodes were stopped unfinished.
 **Test.** `SettlementReportTest` runs a kill and a partition on 20 simulated nodes. No test shows the violations on 400 nodes.
 
 At 604dcfdf, one simulated `regional` on 400 nodes at `--scale 0.03` had no violation and left no lock. That is 7.5% of the load of the failed run.
+At 41e12a85, a simulated partition and a kill of 9 of 20 nodes, at a CPU slowdown of 10, had no violation in 14,448 transactions and left no lock. That took 4 minutes, so no test searches seeds.
 
 **Open conditions.** When a quarter of 400 nodes failed, an ID settled late: 1 of 311,359. The cause is not known.
