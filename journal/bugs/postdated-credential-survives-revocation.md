@@ -1,11 +1,23 @@
 # A credential that is dated ahead survives its revocation
 
-**Open.** Found by a model-run reading of the docs and the journal.
+**Partly fixed.** Found by a model-run reading of the docs and the journal.
 
 **How it showed.** An issuer's clock is ahead, and the subject is revoked before the credential's date. The credential stays valid. Nodes accept it from a minute before that date.
 
 **Cause.** A revocation ends the credentials that are dated up to its own time, so that the subject can get a new one.
 
-**Fix to try.** Date a revocation a minute ahead, which covers every credential that nodes have accepted.
+**Fix.** A node remembers the date of each credential that it sees ahead of that date, for 1,024 subjects and until it restarts. It reports that date when it confirms a revocation of the subject.
+The revoker then signs again with that cutoff, and waits until it has passed. With up to 7 machines, the majority that has served a member overlaps the one that confirms.
 
-**Test.** `RevocationScenarioTest#revocationEndsCredentialInUseFromIssuerWithFastClock` is expected to fail.
+**Cost.** Such a revocation takes up to a minute. If the credential is further ahead, the subject's new credentials are ended too until that date, for at most a day, and the revoker logs that.
+
+**What is left.** The credential survives if none of the confirming nodes has seen it. Nobody can tell these two histories apart, and the docs require different results:
+
+| | Issued | Dated | Revoked | First used | Required |
+|---|---|---|---|---|---|
+| A clock that is D fast | T - 1 s | T - 1 s + D | T | T + D | Revoked |
+| A right clock | T - 1 s + D | The same | T | T + D | Valid |
+
+A revocation that is always dated a minute ahead covers only D up to a minute. It must either take a minute, or end the invite that an operator issues next. Only issuing through the network would close the gap.
+
+**Tests.** `CredentialEndToEndTest#revocationEndsCredentialInUseFromIssuerWithFastClock`. `RevocationScenarioTest#revocationEndsUnusedCredentialFromIssuerWithFastClock` is expected to fail.

@@ -1,11 +1,14 @@
 # An invite that is two replacements old gets "unavailable"
 
-**Open.** Found by an independent, model-run test.
+**Fixed.** Found by an independent, model-run test.
 
 **How it showed.** After two replacements of the full invite, a member's call ends with `UnavailableException` at its timeout. After one, it gets `CredentialException` and the reason.
 
-**Cause.** By reading: a client verifies nodes of at most the next secret, so the rejection of a later node does not count.
+**Cause.** A client verified nodes of at most the next secret, so the rejection of a later node did not count.
 
-**Fix to try.** Have nodes present the whole chain of replacements.
+**Fix.** A full invite keeps the endorsements of the last five replacements, and nodes present them. More would not fit the credential's datagram, so an older invite still gets "unavailable".
+So does one across two replacements of which an earlier release made the second.
 
-**Test.** `CredentialEndToEndTest#memberLearnsOfTwoReplacements` is expected to fail.
+**Cost.** About 100 bytes in a node's credential for each replacement.
+
+**Tests.** `CredentialEndToEndTest#memberLearnsOfSeveralReplacements` and `CredentialExchangeTest#followsChainOfUpToFiveReplacementsButNoRivalChain`.

@@ -2,7 +2,6 @@ package org.quorate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.quorate.cli.CommandResult.runCommand;
 
 import java.io.IOException;
@@ -22,19 +21,21 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.CredentialException;
 import org.quorate.api.CredentialException.Reason;
 import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
 import org.quorate.api.Permission;
+import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.CallerClients;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
-import org.quorate.client.UnavailableException;
 import org.quorate.client.UnfinishedTransaction;
 import org.quorate.client.status.Readiness;
 import org.quorate.node.NodeConfig;
@@ -42,6 +43,7 @@ import org.quorate.node.QuorateNode;
 import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Peer;
 import org.quorate.testing.KnownBugError;
+import org.quorate.transport.Issuer;
 
 /** Credentials through the command and the Java API, against three embedded nodes on loopback. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -243,6 +245,23 @@ class CredentialEndToEndTest {
   }
 
   @Test
+  @Tag("slow")
+  void revocationEndsCredentialInUseFromIssuerWithFastClock() throws Exception {
+    long issuedMillis = System.currentTimeMillis() + 30_000;
+    Principal ada =
+        new Principal(
+            Principal.Kind.MEMBER, "ada", CALENDARS, issuedMillis, Principal.NO_EXPIRY, 0);
+    Invite postdated = new Issuer(fullInvite).issueInvite(ada, new byte[32]);
+    assertThat(runCommand("get", writeInvite(postdated), KEY).errors()).isEmpty();
+
+    revokeSubjects(List.of("ada"));
+
+    assertThat(runCommand("get", writeInvite(postdated), KEY).errors()).contains("is revoked");
+    Invite reissued = issuer.createMemberInvite("ada", CALENDARS, null);
+    assertThat(runCommand("get", writeInvite(reissued), KEY).errors()).isEmpty();
+  }
+
+  @Test
   void revokedNodeStopsAndRejoinsWithNewCredential() throws Exception {
     runCommand("credential", "revoke", writeInvite(fullInvite), "--subject=laptop-2");
 
@@ -337,29 +356,28 @@ class CredentialEndToEndTest {
     assertThat(read.errors()).contains("is revoked");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "twice-replaced-credential-reported-unavailable",
-      withExceptions = KnownBugError.class)
+  /** The nodes present their largest credential in the second case. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
   @Tag("slow")
-  void memberLearnsOfTwoReplacements() throws Exception {
+  void memberLearnsOfSeveralReplacements(int replacementCount) throws Exception {
     Invite member = issuer.createMemberInvite("ada", CALENDARS, null);
     Invite invite = fullInvite;
-    for (int index = 0; index < 2; index++) {
+    for (int index = 0; index < replacementCount; index++) {
       Invite replacement = new CredentialIssuer(invite).createReplacementInvite();
       restartAllNodes(replacement);
       try (QuorateClient operator = QuorateClient.connect(replacement)) {
         invite = new CredentialIssuer(replacement).finishReplacement(operator);
       }
-      restartAllNodes(invite);
     }
+    CredentialIssuer latestIssuer = new CredentialIssuer(invite);
+    restartAllNodes(latestIssuer.createNodeInvite("n".repeat(Credentials.MAX_SUBJECT_BYTES), null));
 
-    try (QuorateClient client =
-        QuorateClient.connect(member, ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)))) {
-      Throwable error = catchThrowable(() -> client.getRecord(KEY));
-
-      KnownBugError.throwIf(error instanceof UnavailableException);
-      assertThat(error).isInstanceOf(CredentialException.class);
+    try (QuorateClient client = QuorateClient.connect(member);
+        QuorateClient current =
+            QuorateClient.connect(latestIssuer.createMemberInvite("ada", CALENDARS, null))) {
+      assertRejected(() -> client.getRecord(KEY), Reason.REPLACED);
+      assertThat(current.getRecord(KEY).getVersion()).isZero();
     }
   }
 

@@ -73,7 +73,8 @@ public final class CredentialIssuer {
   /**
    * Ends every credential that was issued to the member or node {@code subject} up to now. Returns
    * once that is durable; every reachable node follows within 60 s. A credential that is issued
-   * afterwards is valid.
+   * afterwards is valid. If a node has seen a credential of {@code subject} that is dated ahead,
+   * this waits for up to a minute, until that date has passed.
    *
    * @param client a client of this issuer's invite
    * @throws UnavailableException if too few nodes have confirmed it; it may still take effect

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.quorate.protocol.Credentials;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.wire.Revocation;
 import org.quorate.transport.Issuer;
@@ -21,27 +22,32 @@ final class RevocationCall {
 
   private static final long MAX_CLOCK_WAIT_MILLIS = 5_000;
 
-  private final RevocationDelivery delivery;
+  private final ClientConnection connection;
+  private final long timeoutMillis;
   private final Issuer issuer;
   private final String subject;
   private volatile long cutoffMillis;
+  private int newestSecretNumber;
 
   RevocationCall(ClientConnection connection, Issuer issuer, String subject, long timeoutMillis) {
-    this.delivery = new RevocationDelivery(connection, timeoutMillis);
+    this.connection = connection;
+    this.timeoutMillis = timeoutMillis;
     this.subject = subject;
     this.issuer = issuer;
   }
 
   /** Blocks until the revocation is durable, and a credential issued here is dated after it. */
   void publishRevocation() {
-    delivery.storeRevocations(
-        KeyLayout.UNPARTITIONED.computePosition(ByteString.copyFromUtf8("revocation/" + subject)),
-        /* awaitsRoute= */ true,
-        this::signRevocation);
+    long maxWaitMillis = MAX_CLOCK_WAIT_MILLIS;
+    long postdatedMillis = storeRevocation(/* minCutoffMillis= */ 0);
+    if (postdatedMillis > cutoffMillis) {
+      storeRevocation(postdatedMillis);
+      maxWaitMillis += Credentials.MAX_ISSUER_LEAD_MILLIS;
+    }
     long lagMillis = cutoffMillis - System.currentTimeMillis();
-    if (lagMillis > MAX_CLOCK_WAIT_MILLIS) {
+    if (lagMillis > maxWaitMillis) {
       LOGGER.warn(
-          "This machine's clock is {} ms behind the network, so the revocation also ends credentials that it issues to the subject within that time.",
+          "This machine's clock is {} ms behind the network or the subject's credential, so the revocation also ends credentials that it issues to the subject within that time.",
           lagMillis);
     } else {
       Uninterruptibles.sleepUninterruptibly(lagMillis + 1, TimeUnit.MILLISECONDS);
@@ -50,13 +56,26 @@ final class RevocationCall {
 
   /** Returns the highest secret number that an answering node has reported. */
   int getNewestSecretNumber() {
-    return delivery.getNewestSecretNumber();
+    return newestSecretNumber;
   }
 
-  private List<Revocation> signRevocation(long networkMillis) {
+  /** Returns the latest date of a credential of the subject that a node has seen ahead of time. */
+  private long storeRevocation(long minCutoffMillis) {
+    RevocationDelivery delivery = new RevocationDelivery(connection, timeoutMillis);
+    delivery.storeRevocations(
+        KeyLayout.UNPARTITIONED.computePosition(ByteString.copyFromUtf8("revocation/" + subject)),
+        /* awaitsRoute= */ true,
+        networkMillis -> signRevocation(networkMillis, minCutoffMillis));
+    newestSecretNumber = Math.max(newestSecretNumber, delivery.getNewestSecretNumber());
+    return delivery.getPostdatedMillis();
+  }
+
+  private List<Revocation> signRevocation(long networkMillis, long minCutoffMillis) {
     cutoffMillis =
         Longs.constrainToRange(
-            System.currentTimeMillis(), networkMillis, networkMillis + MAX_CUTOFF_LEAD_MILLIS);
+            Math.max(System.currentTimeMillis(), minCutoffMillis),
+            networkMillis,
+            networkMillis + MAX_CUTOFF_LEAD_MILLIS);
     return ImmutableList.of(issuer.signRevocation(subject, cutoffMillis));
   }
 }

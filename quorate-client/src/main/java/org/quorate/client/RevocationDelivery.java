@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class RevocationDelivery {
   private final Set<Long> storingMachineIds = ConcurrentHashMap.newKeySet();
   private volatile String problem = "";
   private final AtomicInteger newestSecretNumber = new AtomicInteger();
+  private final AtomicLong postdatedMillis = new AtomicLong();
   private int pendingCount;
 
   RevocationDelivery(ClientConnection connection, long timeoutMillis) {
@@ -84,6 +86,11 @@ final class RevocationDelivery {
     return newestSecretNumber.get();
   }
 
+  /** Returns the highest {@link RevocationReply#getPostdatedMillis} of the answering nodes. */
+  long getPostdatedMillis() {
+    return postdatedMillis.get();
+  }
+
   private void sendRevocations(
       ClientSession session,
       List<Revocation> revocations,
@@ -122,6 +129,7 @@ final class RevocationDelivery {
 
   private void recordReply(RevocationReply reply, AtomicInteger unstoredBatchCount) {
     newestSecretNumber.accumulateAndGet(reply.getNewestSecretNumber(), Math::max);
+    postdatedMillis.accumulateAndGet(reply.getPostdatedMillis(), Math::max);
     if (!reply.getProblem().isEmpty()) {
       problem = reply.getProblem();
     } else if (unstoredBatchCount.decrementAndGet() == 0) {

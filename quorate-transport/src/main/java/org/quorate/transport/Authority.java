@@ -1,8 +1,11 @@
 package org.quorate.transport;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import org.quorate.protocol.Credentials;
@@ -16,6 +19,9 @@ import org.quorate.transport.SigningKey.Verifier;
 
 /** Verifies what the full invite of a network has signed. Immutable. */
 public final class Authority {
+  /** A node's credential with this many endorsements and the longest subject fits one datagram. */
+  static final int MAX_ENDORSEMENT_COUNT = 5;
+
   private static final Verifier NO_KEY = new Verifier(ByteString.EMPTY);
 
   private final int secretNumber;
@@ -88,8 +94,8 @@ public final class Authority {
     }
     int issuerNumber = CredentialClaims.parseFrom(claims).getSecretNumber();
     Verifier signer =
-        issuerNumber == secretNumber + 1
-            ? verifyEndorsement(credential.getEndorsement())
+        issuerNumber > secretNumber
+            ? verifyEndorsements(listEndorsements(credential), issuerNumber - secretNumber)
             : selectKey(issuerNumber);
     ByteString signature = credential.getSignature();
     ByteString signingKey = credential.getSigningKey();
@@ -112,10 +118,28 @@ public final class Authority {
     return issuerNumber == secretNumber - 1 ? previousKey : NO_KEY;
   }
 
-  private Verifier verifyEndorsement(Endorsement endorsement) {
-    ByteString key = endorsement.getAuthorityKey();
-    return currentKey.isAuthentic(Context.ENDORSEMENT, key, endorsement.getSignature())
-        ? new Verifier(key)
-        : NO_KEY;
+  /** Returns the endorsements of {@code credential}, oldest first. */
+  static List<Endorsement> listEndorsements(Credential credential) {
+    List<Endorsement> endorsements = new ArrayList<>(credential.getEarlierEndorsementsList());
+    if (credential.hasEndorsement()) {
+      endorsements.add(credential.getEndorsement());
+    }
+    return endorsements;
+  }
+
+  /** Returns the key to which the last {@code replacementCount} links lead from the current one. */
+  private Verifier verifyEndorsements(List<Endorsement> chain, int replacementCount) {
+    if (replacementCount > Math.min(chain.size(), MAX_ENDORSEMENT_COUNT)) {
+      return NO_KEY;
+    }
+    Verifier signer = currentKey;
+    for (Endorsement endorsement : Iterables.skip(chain, chain.size() - replacementCount)) {
+      ByteString key = endorsement.getAuthorityKey();
+      if (!signer.isAuthentic(Context.ENDORSEMENT, key, endorsement.getSignature())) {
+        return NO_KEY;
+      }
+      signer = new Verifier(key);
+    }
+    return signer;
   }
 }

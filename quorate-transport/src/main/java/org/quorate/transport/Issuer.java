@@ -3,7 +3,9 @@ package org.quorate.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.quorate.api.Invite;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Credentials;
@@ -62,6 +64,7 @@ public final class Issuer {
       ByteString content = Identity.fromBytes(privateKey).getPublicKey().concat(claims);
       credential
           .clearEndorsement()
+          .clearEarlierEndorsements()
           .setSignature(key.signContent(Context.IDENTITY, content))
           .setMac(key.computeMac(content));
       issued.setAnyNodeKey(anyNodePublicKey);
@@ -86,6 +89,7 @@ public final class Issuer {
             0,
             Principal.NO_EXPIRY,
             secretNumber + 1);
+    List<Endorsement> earlier = Authority.listEndorsements(data.getCredential());
     return Invite.fromData(
         data.toBuilder()
             .setSecret(secret)
@@ -93,6 +97,10 @@ public final class Issuer {
             .setCredential(
                 Credential.newBuilder()
                     .setClaims(Credentials.encodeClaims(holder))
+                    .addAllEarlierEndorsements(
+                        Iterables.skip(
+                            earlier,
+                            Math.max(0, earlier.size() + 1 - Authority.MAX_ENDORSEMENT_COUNT)))
                     .setEndorsement(
                         Endorsement.newBuilder()
                             .setAuthorityKey(nextKey)

@@ -265,6 +265,19 @@ class CredentialExchangeTest {
   }
 
   @Test
+  void followsChainOfUpToFiveReplacementsButNoRivalChain() {
+    Invite rival = new Issuer(INVITE).replaceSecret(createKey());
+    Invite latest = INVITE;
+    for (int replacementCount = 1; replacementCount <= 6; replacementCount++) {
+      latest = new Issuer(latest).replaceSecret(createKey());
+      Membership holder = Membership.createClient(latest);
+
+      assertThat(new Authority(memberInvite).isAuthentic(holder)).isEqualTo(replacementCount <= 5);
+      assertThat(new Authority(rival).isAuthentic(holder)).isFalse();
+    }
+  }
+
+  @Test
   void memberOfNewSecretTrustsNoNodeOfReplacedSecret() {
     Invite replacement = new Issuer(INVITE).replaceSecret(createKey());
     Principal holder =

@@ -67,6 +67,9 @@ public final class CredentialGate extends ForwardingNetwork {
     if (ownRejection == null) {
       checkOwnCredential();
     }
+    if (sender.principal().issuedMillis() > clock.getMillis()) {
+      revocations.recordPostdatedCredential(sender.principal());
+    }
     Cause cause = findCause(sender.principal());
     if (message.hasCredentialRejection()) {
       if (cause == null && !sender.principal().isMember()) {

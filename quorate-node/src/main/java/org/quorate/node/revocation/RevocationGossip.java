@@ -130,6 +130,8 @@ public final class RevocationGossip {
                           RevocationReply.newBuilder()
                               .setMachineId(machineId)
                               .setNewestSecretNumber(newestSecretNumber.getAsInt())
+                              .setPostdatedMillis(
+                                  table.getPostdatedMillis(notice.getRevocationsList()))
                               .setProblem(problem))));
     }
     if (notice.hasDigest() && notice.getDigest() != table.getDigest()) {

@@ -48,6 +48,11 @@ public final class RevocationTable {
   private final BitSet filter = new BitSet();
 
   private final Map<String, List<Revocation>> cache = new BoundedMap<>(MAX_CACHED_SUBJECT_COUNT);
+
+  /** By subject hash, the latest date of a credential that was in use before that date. */
+  private final Map<ByteString, Long> postdatedMillisBySubject =
+      new BoundedMap<>(MAX_CACHED_SUBJECT_COUNT);
+
   private int minSecretNumber;
   private long latestCutoffMillis;
 
@@ -88,6 +93,21 @@ public final class RevocationTable {
       }
     }
     return null;
+  }
+
+  /** Notes that the credential of {@code holder} is dated after the network time. */
+  void recordPostdatedCredential(Principal holder) {
+    postdatedMillisBySubject.merge(
+        Credentials.hashSubject(holder.subject()), holder.issuedMillis(), Math::max);
+  }
+
+  /** Returns the latest such date among the subjects of {@code revocations}, or 0. */
+  long getPostdatedMillis(List<Revocation> revocations) {
+    return revocations.stream()
+        .mapToLong(
+            revocation -> postdatedMillisBySubject.getOrDefault(revocation.getSubjectHash(), 0L))
+        .max()
+        .orElse(0);
   }
 
   /**

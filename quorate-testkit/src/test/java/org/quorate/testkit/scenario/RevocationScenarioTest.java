@@ -79,10 +79,9 @@ class RevocationScenarioTest extends Scenario {
   @ExpectedToFail(
       value = "postdated-credential-survives-revocation",
       withExceptions = KnownBugError.class)
-  void revocationEndsCredentialInUseFromIssuerWithFastClock() {
+  void revocationEndsUnusedCredentialFromIssuerWithFastClock() {
     startCluster(3);
     Principal member = createMember("ada", nodeA.getHost().getWallClockMillis() + 50_000);
-    assertThat(collectRejections(member)).isEmpty();
 
     Revocation revocation =
         SimulatedInvites.ISSUER.signRevocation("ada", nodeA.getHost().getWallClockMillis());
