@@ -1,11 +1,14 @@
 # A member's requests may exhaust a delegate's heap
 
-**Open.** Found by a model-run reading of the code.
+**Fixed.** Found by a model-run reading of the code.
 
-**How it showed.** It has not. Nine runs on nodes with 256 MiB caused no crash, and the four that logged the heap had at most 100 MiB live.
+**How it showed.** Only in the simulator, where three delegates read 15 MiB for each of 12 small requests at once. Nine runs on nodes with 256 MiB caused no crash, and the four that logged the heap had at most 100 MiB live.
 
-**Cause.** `DelegatedCall.admitValue` and `BodyExecution.readSnapshot` charge no values once a request is submitted. A session can then hold 16 MiB, and is charged 32 KiB.
+**Cause.** `DelegatedCall.admitValue` and `BodyExecution.readSnapshot` charged no values once a request was submitted. A session could then hold 16 MiB, and was charged 32 KiB.
 
-**Fix to try.** Charge the values that a submitted request reads.
+**Fix.** Those values are charged before their download, to a budget of 16 MiB that shrinks with the heap. Past it, a read under locks waits, and a snapshot ends the request as unavailable, with that cause.
+The budget is separate from the member's quota and from the sessions' budget, which requests could fill and then all wait for room.
 
-**Test.** None. No run has reproduced it.
+**Cost.** A delegate reads the values of one largest request at a time. Below 256 MiB of heap, it refuses a request that reads more than 1/16 of the heap, or 4 MiB if that is more.
+
+**Test.** `DelegateMemoryScenarioTest#refusesRequestsWhoseValuesExceedBudgetAndThenServesAgain`.

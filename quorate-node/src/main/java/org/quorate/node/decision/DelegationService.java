@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
 import org.quorate.api.TransactionResult;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
@@ -43,6 +44,14 @@ public final class DelegationService {
   private static final long CALL_REPORT_DELAY_MILLIS = 1_000;
   private static final int MAX_IDLE_SESSION_COUNT = 4_096;
   private static final int MAX_RUNNING_BYTES = HeapLimits.scaleBytes(24 << 20);
+
+  /**
+   * For the values that submitted requests read. With one budget, the requests could fill it, and
+   * then all wait for room for their values.
+   */
+  private static final int MAX_SUBMITTED_BYTES =
+      HeapLimits.scaleBytes((long) Limits.MAX_RECORD_COUNT * Limits.MAX_VALUE_BYTES);
+
   private static final int MAX_MEMBER_BYTES = 2 << 20;
   private static final int IDLE_SESSION_BYTES = 1_024;
   private static final int OVERHEAD_BYTES = 32 * 1_024;
@@ -60,6 +69,7 @@ public final class DelegationService {
   private final Map<SessionId, Session> runningSessions = new HashMap<>();
   private final Map<SessionId, Session> idleSessions = new BoundedMap<>(MAX_IDLE_SESSION_COUNT);
   private int runningBytes;
+  private int totalSubmittedBytes;
 
   /** Creates a service that runs {@code onCall} at most once a second while it starts calls. */
   public DelegationService(OwnerContext context, IdScope idScope, Runnable onCall) {
@@ -152,6 +162,7 @@ public final class DelegationService {
     private long stepStartMillis;
     private int requestBytes;
     private int chargedBytes;
+    private int submittedBytes;
 
     Session(SessionId id, Peer member) {
       this.id = id;
@@ -249,6 +260,17 @@ public final class DelegationService {
     }
 
     @Override
+    public boolean admitSubmittedBytes(int addedByteCount) {
+      if (addedByteCount > MAX_SUBMITTED_BYTES - totalSubmittedBytes) {
+        context.peer().countEvent("delegated_downloads_denied");
+        return false;
+      }
+      totalSubmittedBytes += addedByteCount;
+      submittedBytes += addedByteCount;
+      return true;
+    }
+
+    @Override
     public void handleReply(DelegationReply.Builder result) {
       durations.addSample(context.peer().getMonotonicMillis() - stepStartMillis);
       reply = result.build();
@@ -261,6 +283,8 @@ public final class DelegationService {
       call = null;
       runningBytes -= chargedBytes;
       chargedBytes = 0;
+      totalSubmittedBytes -= submittedBytes;
+      submittedBytes = 0;
       runningSessions.remove(id);
       idleSessions.put(id, this);
       if (reply.getState() == State.READ) {

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.Principal;
+import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
@@ -244,6 +245,12 @@ final class BodyExecution implements TransactionContext {
                 call.refuseUnread();
                 return;
               }
+              if (records.isEmpty() && commit != null) {
+                call.refuseCall(
+                    RefusalReason.UNAVAILABLE,
+                    "the delegate has too little memory for the values that the request reads");
+                return;
+              }
               if (records.isEmpty()) {
                 var unused = call.getBody().admitValue(keys.iterator().next(), Integer.MAX_VALUE);
                 return;
@@ -256,8 +263,9 @@ final class BodyExecution implements TransactionContext {
                       : new UnvalidatedSnapshot(context, records);
               compareReads(records, keys, next);
             });
-    if (commit == null
-        && (call.getBody().keepsIdOpen() || !call.getBody().getMemberTransactionId().isEmpty())) {
+    if (commit != null) {
+      read.setValueAdmission(call::admitValue);
+    } else if (call.getBody().keepsIdOpen() || !call.getBody().getMemberTransactionId().isEmpty()) {
       // A snapshot cannot charge its downloads to the quota of a remote function.
       read.limitValueBytes(LargeValues.MAX_PIECE_BYTES);
     }

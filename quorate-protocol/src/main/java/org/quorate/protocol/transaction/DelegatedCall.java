@@ -44,6 +44,9 @@ public final class DelegatedCall implements TransactionBody {
     /** Returns whether the call may keep values of {@code byteCount} bytes in memory. */
     boolean admitValueBytes(int byteCount);
 
+    /** Like {@link #admitValueBytes}, for the further values that a submitted request reads. */
+    boolean admitSubmittedBytes(int addedByteCount);
+
     /** The call has ended, and takes no further step. */
     void handleEnd();
   }
@@ -308,6 +311,11 @@ public final class DelegatedCall implements TransactionBody {
   @Override
   public boolean admitValue(ByteString key, int byteCount) {
     if (phase == Phase.SUBMITTED) {
+      int addedByteCount = byteCount - valueBytesByKey.getOrDefault(key, 0);
+      if (addedByteCount > 0 && !listener.admitSubmittedBytes(addedByteCount)) {
+        return false;
+      }
+      valueBytesByKey.merge(key, byteCount, Math::max);
       return true;
     }
     valueBytesByKey.merge(key, byteCount, Math::max);

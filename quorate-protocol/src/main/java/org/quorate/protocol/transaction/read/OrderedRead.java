@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Records;
@@ -108,6 +109,11 @@ public final class OrderedRead {
   /** See {@link SnapshotRead#limitValueBytes}. */
   public void limitValueBytes(int byteCount) {
     read.limitValueBytes(byteCount);
+  }
+
+  /** See {@link SnapshotRead#setValueAdmission}. */
+  public void setValueAdmission(BiPredicate<ByteString, Integer> admission) {
+    read.setValueAdmission(admission);
   }
 
   /** Makes the read end without a validation, and request no barrier. */

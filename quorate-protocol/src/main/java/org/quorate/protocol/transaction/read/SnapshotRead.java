@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,7 @@ public final class SnapshotRead {
 
   private Admission admission;
   private int maxValueBytes = Integer.MAX_VALUE;
+  private BiPredicate<ByteString, Integer> valueAdmission = (key, byteCount) -> true;
 
   /** Creates a read whose {@code callback} gets the records, or null if a quorum is unavailable. */
   public SnapshotRead(
@@ -123,6 +125,11 @@ public final class SnapshotRead {
   /** Makes the read end with no records in place of downloading over {@code byteCount} in all. */
   void limitValueBytes(int byteCount) {
     maxValueBytes = byteCount;
+  }
+
+  /** Ends the read in the same way if {@code admission} denies the download of a key's bytes. */
+  void setValueAdmission(BiPredicate<ByteString, Integer> admission) {
+    valueAdmission = admission;
   }
 
   /** Lets overloaded owners reject this read, which then waits for {@code admission}. */
@@ -330,7 +337,8 @@ public final class SnapshotRead {
           omittedBytesByKey.merge(
               entry.getRecord().getKey(), entry.getOmittedValueBytes(), Math::max);
           if (omittedBytesByKey.values().stream().mapToLong(Integer::longValue).sum()
-              > maxValueBytes) {
+                  > maxValueBytes
+              || !valueAdmission.test(entry.getRecord().getKey(), entry.getOmittedValueBytes())) {
             finish(ImmutableMap.of());
             return;
           }
