@@ -1,11 +1,16 @@
-# A node cannot start on a full disk
+# A node could not start on a full disk
 
-**Open.** Found by a model-run reading of the docs and the journal.
+**Fixed.** Found by a model-run reading of the docs and the journal.
 
-**How it showed.** On a full file system, a cleanly closed store fails to open with `SQLITE_IOERR_SHMSIZE`. A running node cannot free space there either.
+**How it showed.** On a full file system, a cleanly closed store failed to open with `SQLITE_IOERR_SHMSIZE`.
 
-**Cause.** SQLite has to create the index of its WAL, and deletions need the redo log and a checkpoint.
+**Cause.** A start extracts two native libraries, and SQLite has to create the index of its WAL.
 
-**Fix to try.** Keep a reserve file, and delete it when the disk is full.
+**Fix.** The data directory has a file `reserve` of 4 MiB. A start that finds less than 2 MiB free truncates it by the difference, and a later one restores it.
 
-**Test.** `StoreProcessTest#storeOpensOnFullFileSystem` is expected to fail. It is skipped where the test cannot mount a tmpfs.
+**Cost.** 4 MiB for each node, also in its backups.
+
+**Limits.** Another program can take the released space, so the reserve covers two starts. A directory gets it at its first start after the upgrade.
+A running node releases nothing: its own growth would use the space up, and deletions do not shrink `rows.db`.
+
+**Test.** `StoreProcessTest#storeOpensOnFullFileSystem`. It is skipped where the test cannot mount a tmpfs.

@@ -15,6 +15,8 @@ on one node and on three. An outage of 1 s with an uncached `marker` truncated t
 
 **Cost.** On Android, macOS and Windows, or if half of `rows.db` is unreadable, a real bad sector keeps the node from starting, and the error says what to remove.
 
-**What is left.** A volume of several devices of which one fails reads for a while, and a file system that ignores the eviction, as ZFS may. Their failing blocks look like bad sectors. Neither was run.
+**Several devices.** If one device of a volume fails reads for a while, the sample passes and its blocks looked like bad sectors. A read error is therefore never damage if `/sys` lists several devices under the volume,
+or on Btrfs, bcachefs and ZFS, which hide theirs and may ignore the eviction. The cost above now applies there too. This ran against a mock of `/sys`, and on none of those file systems.
+A disk that fails the same minority of its blocks in every pass and later recovers, as a hardware array may, gives the replies of bad sectors, on which a node must start.
 
-**Test.** `ReadErrorTest.readOutageDiscardsNothing`.
+**Tests.** `ReadErrorTest.readOutageDiscardsNothing` and `outageOfOneOfSeveralDevicesDiscardsNothing`.

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.quorate.node.storage.BlockDevices;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,10 +53,7 @@ final class StoreLocation {
     List<Path> files = new ArrayList<>();
     files.add(sysfsDirectory.resolve("class/dmi/id/product_uuid"));
     if (dataDirectory.getFileSystem().supportedFileAttributeViews().contains("unix")) {
-      long number = (Long) Files.getAttribute(dataDirectory, "unix:dev");
-      long major = number >> 8 & 0xfff;
-      long minor = (number & 0xff) | (number >> 12 & 0xfff00);
-      Path device = sysfsDirectory.resolve("dev/block/" + major + ":" + minor);
+      Path device = BlockDevices.findSysfsEntry(dataDirectory, sysfsDirectory);
       for (String name : List.of("serial", "wwid", "device/serial", "device/wwid")) {
         files.add(device.resolve(name));
         // The parent of a partition is its disk.

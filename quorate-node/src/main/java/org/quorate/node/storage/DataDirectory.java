@@ -89,6 +89,8 @@ public final class DataDirectory implements Closeable {
           "cannot create data directory " + directory + ": " + exception, exception);
     }
     Path path = directory.toRealPath();
+    // The lock already needs space, for its native library.
+    ReserveFile.releaseSpace(path);
     DirectoryLock lock = DirectoryLock.tryLockDirectory(path, engine::tryLockDirectory);
     if (lock == null) {
       throw new InUseException("data directory " + path + " is in use by another node");
@@ -177,6 +179,7 @@ public final class DataDirectory implements Closeable {
   public OpenedStore openStore(
       ByteString networkId, StoreOptions options, Scheduler scheduler, Executor loop)
       throws IOException {
+    ReserveFile.reserveSpace(path);
     SqliteStorage storage =
         SqliteStorage.open(
             storeDirectory,
@@ -249,6 +252,7 @@ public final class DataDirectory implements Closeable {
       DurableFiles.syncFile(target);
     }
     DurableFiles.deleteDirectory(storeDirectory);
+    Files.deleteIfExists(path.resolve(ReserveFile.FILE_NAME));
     DurableFiles.syncFile(path);
   }
 

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -41,6 +42,10 @@ final class UnreadableBlocks {
         throw new IOException("only Linux can drop a file from the page cache");
       }
       LinuxCalls.loadLibrary(file.resolveSibling(".")).evictFile(file);
+    }
+
+    Path getSysfsDirectory() {
+      return Paths.get("/sys");
     }
   }
 
@@ -94,16 +99,11 @@ final class UnreadableBlocks {
   /**
    * While a device fails every read, its uncached blocks look like bad sectors in each pass. Most
    * blocks of a sample must therefore be readable after their eviction, which a few may escape.
+   * That proves nothing about the other devices of a volume.
    */
   private void verifyDeviceIsReadable(Set<Path> failingFiles) throws IOException {
     Path file = directory.resolve(RowTableOpener.FILE_NAME);
-    IOException error =
-        new IOException(
-            "reads of "
-                + failingFiles
-                + " fail, and the device does not serve uncached reads; repair the volume, or remove "
-                + directory
-                + " if co-owners have its records");
+    IOException error = createVolumeError(failingFiles, "the device does not serve uncached reads");
     int readableCount = 0;
     try (FileChannel channel = FileChannel.open(file)) {
       channel.force(/* metaData= */ false);
@@ -123,6 +123,20 @@ final class UnreadableBlocks {
     if (readableCount <= PROBE_COUNT / 2) {
       throw error;
     }
+    if (BlockDevices.maySpanDevices(file, reader.getSysfsDirectory())) {
+      throw createVolumeError(failingFiles, "one of the volume's devices may be offline");
+    }
+  }
+
+  private IOException createVolumeError(Set<Path> failingFiles, String evidence) {
+    return new IOException(
+        "reads of "
+            + failingFiles
+            + " fail, and "
+            + evidence
+            + "; repair the volume, or remove "
+            + directory
+            + " if co-owners have its records");
   }
 
   private Map<Path, BitSet> scanFiles(List<Path> files) throws IOException {

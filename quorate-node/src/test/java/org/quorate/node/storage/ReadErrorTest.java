@@ -40,6 +40,7 @@ class ReadErrorTest {
   private BiPredicate<Path, Long> isBlockFailing = (file, offset) -> false;
   private boolean isDeviceFailing;
   @TempDir private Path directory;
+  @TempDir private Path sysfsDirectory;
 
   /** The first store checkpoints every batch, and the second leaves its batches in the log. */
   @BeforeEach
@@ -137,6 +138,29 @@ class ReadErrorTest {
     }
   }
 
+  /** The second layout is an encrypted volume on two devices. */
+  @CartesianTest
+  void outageOfOneOfSeveralDevicesDiscardsNothing(
+      @CartesianTest.Values(strings = {"slaves", "slaves/dm-0/slaves"}) String deviceListPath,
+      @CartesianTest.Values(strings = {"rows.db", "redo-*.log"}) String failingGlob)
+      throws IOException {
+    Path deviceList =
+        BlockDevices.findSysfsEntry(directory, sysfsDirectory).resolve(deviceListPath);
+    Files.createDirectories(deviceList.resolve("sda"));
+    Files.createDirectories(deviceList.resolve("sdb"));
+    Path failingFile = TestFiles.findFile(directory, failingGlob);
+    isBlockFailing = (file, offset) -> file.equals(failingFile) && offset == 0;
+    engine.isQueryFailing = (sql, arguments) -> failingFile.endsWith("rows.db");
+
+    assertThatThrownBy(() -> openStorage(1 << 20).close())
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll(failingFile.toString(), "devices may be offline");
+
+    isBlockFailing = (file, offset) -> false;
+    engine.isQueryFailing = (sql, arguments) -> false;
+    verifyStoreIsIntact();
+  }
+
   @Test
   void badSectorOfSchemaIsCorruption() {
     engine.isQueryFailing = (sql, arguments) -> true;
@@ -205,6 +229,11 @@ class ReadErrorTest {
           void evictFile(Path file) throws IOException {
             super.evictFile(file);
             evictedFile = file;
+          }
+
+          @Override
+          Path getSysfsDirectory() {
+            return sysfsDirectory;
           }
         },
         () -> {});

@@ -19,9 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.runtime.Storage;
-import org.quorate.testing.KnownBugError;
 
 /** Runs the store in a child process, to kill it or to give it a small file system. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -63,13 +61,8 @@ class StoreProcessTest {
   }
 
   @Test
-  @ExpectedToFail(value = "full-disk-blocks-start", withExceptions = KnownBugError.class)
   void storeOpensOnFullFileSystem() throws Exception {
-    List<String> lines = runOnSmallFileSystem("reopen");
-
-    KnownBugError.throwIf(
-        lines.size() == 1 && lines.get(0).matches("not opened: .*(No space|full|I/O error).*"));
-    assertThat(lines).containsExactly("recovered 1 tasks");
+    assertThat(runOnSmallFileSystem("reopen")).containsExactly("recovered 1 tasks");
   }
 
   @Test

@@ -1,0 +1,43 @@
+package org.quorate.node.storage;
+
+import com.google.common.collect.ImmutableList;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
+/** What Linux's sysfs shows of the block devices under a directory. */
+public final class BlockDevices {
+  /** These file systems manage their own devices, so sysfs does not list them. */
+  private static final Set<String> POOLED_TYPES = Set.of("bcachefs", "btrfs", "zfs");
+
+  private BlockDevices() {}
+
+  /** Returns the entry of the device of {@code path}, which has Unix attributes. May not exist. */
+  public static Path findSysfsEntry(Path path, Path sysfsDirectory) throws IOException {
+    long number = (Long) Files.getAttribute(path, "unix:dev");
+    long major = number >> 8 & 0xfff;
+    long minor = (number & 0xff) | (number >> 12 & 0xfff00);
+    return sysfsDirectory.resolve("dev/block/" + major + ":" + minor);
+  }
+
+  /** Returns whether the volume of {@code path} has several devices, or does not show how many. */
+  static boolean maySpanDevices(Path path, Path sysfsDirectory) throws IOException {
+    return hasSeveralDevices(findSysfsEntry(path, sysfsDirectory))
+        || POOLED_TYPES.contains(Files.getFileStore(path).type());
+  }
+
+  private static boolean hasSeveralDevices(Path entry) throws IOException {
+    // A partition has the devices of its disk.
+    Path disk = Files.exists(entry.resolve("partition")) ? entry.resolve("..") : entry;
+    if (!Files.isDirectory(disk.resolve("slaves"))) {
+      return false;
+    }
+    try (DirectoryStream<Path> stream = Files.newDirectoryStream(disk.resolve("slaves"))) {
+      List<Path> devices = ImmutableList.copyOf(stream);
+      return devices.size() > 1 || (devices.size() == 1 && hasSeveralDevices(devices.get(0)));
+    }
+  }
+}
