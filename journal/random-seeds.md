@@ -42,7 +42,7 @@ A fork had split once when its partition healed. A new client learned the real r
 Its transaction committed at a real decision shard, and the fork's half of the writes was lost. No owner refused a write.
 
 The client did hold routes with two different resumptions of epoch 1. `Branches` compares only overlapping shards, and a route does not say in which epoch
-it split from another. Discarding every cached route with a known fork's resumption would narrow this case. That was not built.
+it split from another. A client now [counts no route with a known fork's resumption](bugs/fork-deletes-commits.md).
 
 ## Older seeds
 

@@ -178,6 +178,19 @@ public final class Branches {
     return isRejected(route, own, other);
   }
 
+  /**
+   * Returns the entry of {@code route} that repeats an epoch which {@code other} has left by a
+   * plain handoff, or null. That handoff has replaced the whole shard of the epoch, so the chain of
+   * the entry is a fork also where it does not overlap {@code other}.
+   */
+  static @Nullable Resumption findForkResumption(Route route, Route other) {
+    return isFork(route, other)
+            && !areSeparatedByAdoption(route, other)
+            && findRivalResumption(route, other) == null
+        ? findUnsharedResumption(route, other)
+        : null;
+  }
+
   /** Returns whether the chains of the routes have diverged, and neither yields to the other. */
   public static boolean isConflict(Route route, Route other) {
     if (!haveCommonEpoch(route, other)) {

@@ -21,6 +21,7 @@ import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.Route;
 
@@ -32,6 +33,7 @@ public final class RouteCache {
   private static final int MAX_ROUTE_COUNT = 65_536;
   private static final int DISTANT_ANCESTOR_LEVEL_COUNT = 7;
   private static final int MAX_BARRIER_HASH_COUNT = 256;
+  private static final int MAX_FORK_COUNT = 256;
   private static final long OUTAGE_MEMORY_MILLIS = 60_000;
 
   private final Map<Long, ShardRoute> routesByShard = new BoundedMap<>(MAX_ROUTE_COUNT);
@@ -52,6 +54,10 @@ public final class RouteCache {
       (cached, offered) ->
           isSilentFor(cached.getShard(), STALL_MILLIS / 2)
               && RevivalIds.hasRevivalConflict(cached.wire(), offered);
+
+  /** Where the forks that this cache has met began. No quorum of their descendants counts. */
+  private final Set<Resumption> forkResumptions =
+      Collections.newSetFromMap(new BoundedMap<>(MAX_FORK_COUNT));
 
   private ImmutableSet<Long> barrierHashes = ImmutableSet.of();
   private int maxDepth;
@@ -140,13 +146,20 @@ public final class RouteCache {
         && known.getEpoch() >= route.getEpoch()
         && !Branches.isFork(known.wire(), route)
         && !Branches.isConflict(known.wire(), route)) {
+      recordFork(route, known.wire());
       return false;
     }
     ShardRoute decoded = ShardRoute.decode(route);
-    if (isFork(route) || !resolveConflict(route)) {
+    ShardRoute prevailing = findPrevailingRoute(route);
+    if (prevailing != null) {
+      recordFork(route, prevailing.wire());
+      return false;
+    }
+    if (!resolveConflict(route)) {
       return false;
     }
     if (hasOverlappingRoute(route.getShard(), cached -> Branches.isFork(cached, route))) {
+      routesByShard.values().forEach(cached -> recordFork(cached.wire(), route));
       routesByShard.values().removeIf(cached -> Branches.isFork(cached.wire(), route));
     }
     // A revived shard replaces the children that its lost owners may have chosen.
@@ -169,6 +182,26 @@ public final class RouteCache {
     }
     storeRoute(decoded);
     return true;
+  }
+
+  private void recordFork(Route route, Route other) {
+    Resumption resumption = Branches.findForkResumption(route, other);
+    if (resumption != null) {
+      forkResumptions.add(resumption);
+    }
+  }
+
+  /** An adoption may have made the stores of a fork the network. */
+  private boolean followsKnownFork(Route route) {
+    if (forkResumptions.isEmpty()) {
+      return false;
+    }
+    Resumption adoption = Adoptions.findLatestAdoption(route);
+    return Iterables.any(
+        route.getResumptionsList(),
+        entry ->
+            forkResumptions.contains(entry)
+                && (adoption == null || adoption.getEpoch() < entry.getEpoch()));
   }
 
   /** Returns the routes that overlap one of {@code known}, and have a later epoch. */
@@ -243,7 +276,11 @@ public final class RouteCache {
   /** Returns whether a cached route shows that the quorum of {@code origin} no longer counts. */
   public boolean isReplaced(QuorumOrigin origin) {
     return hasOverlappingRoute(
-        origin.getShard(), cached -> QuorumOrigins.contradictsOrigin(cached, origin));
+        origin.getShard(),
+        cached ->
+            QuorumOrigins.contradictsOrigin(cached, origin)
+                || (followsKnownFork(cached)
+                    && Branches.getRoleId(cached).getBranch() == origin.getBranch()));
   }
 
   private boolean hasOverlappingRoute(long shard, Predicate<Route> predicate) {

@@ -1,15 +1,19 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
+import static org.quorate.testkit.scenario.Messages.TO_NODE;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +27,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.transaction.watch.KeyWatch;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Route;
@@ -30,6 +35,8 @@ import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedClient.ExportResult;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.SimulatedPeer;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** A function, an export or a watch has read from a fork without locks, or left them (R7). */
@@ -83,6 +90,45 @@ class ForkedReadScenarioTest extends ForkScenario {
 
     assertCommitted(call);
     assertThat(readValues).containsExactly(createValue(1, "10"));
+  }
+
+  /** The client learns the chosen route of the first shard, and keeps the fork's of the last. */
+  @Test
+  void commitUsesNoOtherShardOfKnownFork() {
+    informedClient = commitAndRollBackTwoOwners(20);
+    List<SimulatedPeer> forkPeers = new ArrayList<>(List.of(nodeA, nodeB));
+    cluster.setBootstrapNodes(List.of(nodeA, nodeB));
+    forkPeers.addAll(cluster.addNodes(18));
+    forkClient = cluster.addClient();
+    partition =
+        cluster.isolatePeers(Lists.asList(forkClient, forkPeers.toArray(new SimulatedPeer[0])));
+    nodeA.start();
+    nodeB.start();
+    runSeconds(180);
+    RouteCache chosenRoutes = informedClient.getSession().getRouteCache();
+    RouteCache forkRoutes = forkClient.getSession().getRouteCache();
+    Route firstRoute = chosenRoutes.findRoute(0).wire();
+    Route lastRoute = chosenRoutes.findRoute(Shards.POSITION_LIMIT - 1).wire();
+    List<String> keys = List.of(findKey(firstRoute, true), findKey(lastRoute, true));
+    assertCommitted(startCommit(forkClient, createPuts(keys, "fork")));
+    runSeconds(2);
+    assertThat(forkRoutes.findOwners(Keys.encodeKey(keys.get(0))))
+        .isNotEqualTo(forkRoutes.findOwners(Keys.encodeKey(keys.get(1))));
+    Predicate<Envelope> fromFork = matchSenders(forkPeers.toArray(new SimulatedPeer[0]));
+    Predicate<Envelope> toFork = matchRecipients(forkPeers.toArray(new SimulatedPeer[0]));
+    dropMessages(FROM_NODE.and(TO_NODE).and(sent -> fromFork.test(sent) != toFork.test(sent)));
+    partition.heal();
+    forkRoutes.addRoute(firstRoute);
+
+    // Each ID has another decision shard.
+    for (int index = 0; index < 8; index++) {
+      String value = "both " + index;
+      boolean isCommitted =
+          startCommit(forkClient, createPuts(keys, value)).awaitResult().isCommitted();
+
+      assertThat(informedClient.readSnapshot(keys).values())
+          .allMatch(record -> value.equals(record.getString()) == isCommitted);
+    }
   }
 
   /** The client learns the chosen route of the first shard while it pins the fork's root shard. */
