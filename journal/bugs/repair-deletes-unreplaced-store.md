@@ -11,7 +11,9 @@ had no quorum. A node that became an owner of another shard counted as repaired,
 **Fix.** A node is not repaired while the latest known route of a position gives it a role that it lacks.
 Each check looks such a route up again: without that, a stale route kept a healthy node's files.
 
-**What is left.** The node must have heard of the route. If no surviving node tells it, as when all
-owners of the shard are damaged, nothing in the new store names the shard. That case was not tested.
+**If nobody knows the route** (`repair-deletes-last-damaged-copy`, a lead of an independent, model-run test). All seven owners of a shard were damaged, and all 40 nodes restarted.
+One of the seven counted as repaired 5 s later. A node now also waits until an active owner of every shard has confirmed its route (`OwnerSweep`).
+
+**Cost.** One lookup for each shard, one after the other, once for each start with damaged files. Those files stay while any shard has no active owner.
 
 **Tests.** `DamagedStoreRepairScenarioTest`.

@@ -382,7 +382,8 @@ public final class NodeStateMachine implements MessageHandler {
   /**
    * Returns whether other owners have replaced what this node lost: it is an active owner, waits
    * for no replica of an earlier start, and has every replica that a known route gives it. A
-   * revived shard, or one with a single owner, proves nothing.
+   * revived shard, or one with a single owner, proves nothing. No route may be left of a shard
+   * whose owners are all damaged, so every shard must have shown an active owner.
    */
   public boolean isRepaired() {
     return !replicas.getReplicas().isEmpty()
@@ -390,6 +391,7 @@ public final class NodeStateMachine implements MessageHandler {
             .allMatch(replica -> replica.holdsState() && replica.getOwners().size() > 1)
         && routes.getRoutes().stream()
             .allMatch(route -> Epochs.getGeneration(route.getEpoch()) == 0)
+        && dht.pollAllOwners()
         && !checkLostReplicas();
   }
 

@@ -69,6 +69,7 @@ public final class Dht implements PeerDirectory {
   private final RemoteRouteMaps remoteMaps;
   private final RouteWarmer routeWarmer;
   private final RouteService routeService;
+  private final OwnerSweep ownerSweep;
   private final Uptime uptime;
   private final NetworkSizeEstimator sizeEstimator;
   private final CoalescedTask capacityAnnouncement;
@@ -135,6 +136,7 @@ public final class Dht implements PeerDirectory {
     routeLookups =
         new SharedRouteLookups(
             environment, table, queries, this::createLookup, routes, bootstrap::mergeIfDue);
+    ownerSweep = new OwnerSweep(routes, routeLookups);
     routeRefresh =
         new CoalescedTask(
             environment.scheduler(),
@@ -409,6 +411,14 @@ public final class Dht implements PeerDirectory {
     } else {
       routeLookups.lookUpRoute(position, knownEpoch, callback);
     }
+  }
+
+  /**
+   * Returns whether an active owner of every shard has confirmed its route since this node started,
+   * and otherwise looks up the next ones.
+   */
+  public boolean pollAllOwners() {
+    return ownerSweep.pollCompletion();
   }
 
   private boolean isSelfEligible() {

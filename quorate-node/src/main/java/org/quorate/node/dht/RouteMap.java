@@ -1,8 +1,10 @@
 package org.quorate.node.dht;
 
 import com.google.common.collect.Iterables;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
@@ -27,6 +29,8 @@ final class RouteMap {
   private final RouteCache cache;
   private final LongPredicate ownsPosition;
   private final Map<Long, Long> checkTimesByRegion = new BoundedMap<>(MAX_SHARD_COUNT);
+  private final Set<Long> confirmedShards =
+      Collections.newSetFromMap(new BoundedMap<>(MAX_SHARD_COUNT));
 
   RouteMap(Environment environment, RouteCache cache, LongPredicate ownsPosition) {
     this.environment = environment;
@@ -129,7 +133,13 @@ final class RouteMap {
       // An owner has the current addresses, which can change within an epoch.
       cache.replaceRoute(reply.getRoute());
       setAgeMillis(position, 0);
+      confirmedShards.add(reply.getRoute().getShard());
     }
+  }
+
+  /** Returns whether an active owner has confirmed the shard that {@code position} is known in. */
+  boolean isConfirmed(long position) {
+    return isOwner(position) || confirmedShards.contains(findRegion(position));
   }
 
   /** Returns whether {@code reply} is from an active owner of the best known route. */

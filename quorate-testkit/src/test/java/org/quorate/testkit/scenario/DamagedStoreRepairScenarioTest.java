@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedNode;
 
@@ -14,7 +16,7 @@ import org.quorate.testkit.simulation.SimulatedNode;
 class DamagedStoreRepairScenarioTest extends Scenario {
   @Test
   void isRepairedOnceAllItsShardsHaveReplacedIt() {
-    List<SimulatedNode> damaged = replaceStores(/* nodeCount= */ 3);
+    List<SimulatedNode> damaged = replaceStores(KEY, /* nodeCount= */ 3);
     runSeconds(90);
 
     assertThat(
@@ -27,7 +29,7 @@ class DamagedStoreRepairScenarioTest extends Scenario {
 
   @Test
   void isNotRepairedWhileEarlierShardHasNoQuorum() {
-    List<SimulatedNode> damaged = replaceStores(/* nodeCount= */ 4);
+    List<SimulatedNode> damaged = replaceStores(KEY, /* nodeCount= */ 4);
 
     for (int second = 0; second < 180; second++) {
       runSeconds(1);
@@ -37,10 +39,23 @@ class DamagedStoreRepairScenarioTest extends Scenario {
     assertThat(damaged).anyMatch(DamagedStoreRepairScenarioTest::hasOnlyActiveRoles);
   }
 
-  /** Restarts {@code nodeCount} of the 7 owners of {@link #KEY} with empty stores. */
-  private List<SimulatedNode> replaceStores(int nodeCount) {
+  /** After a restart of all nodes, no route cache names the shard. */
+  @ParameterizedTest
+  @ValueSource(strings = {KEY, "f", "l", "n", "o"})
+  void isNotRepairedIfEveryOwnerOfEarlierShardIsDamaged(String key) {
+    List<SimulatedNode> damaged = replaceStores(key, /* nodeCount= */ 7);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+
+    for (int second = 0; second < 120; second++) {
+      runSeconds(1);
+      assertThat(damaged).as("after %s s", second).noneMatch(SimulatedNode::isRepaired);
+    }
+  }
+
+  /** Restarts {@code nodeCount} of the 7 owners of {@code key} with empty stores. */
+  private List<SimulatedNode> replaceStores(String key, int nodeCount) {
     startCluster(40, createSettings().withoutInvariantChecks());
-    List<SimulatedNode> damaged = cluster.getOwners(KEY).subList(0, nodeCount);
+    List<SimulatedNode> damaged = cluster.getOwners(key).subList(0, nodeCount);
     damaged.forEach(SimulatedNode::wipeDisk);
     damaged.forEach(SimulatedNode::start);
     return damaged;
