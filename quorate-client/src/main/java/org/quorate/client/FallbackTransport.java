@@ -174,9 +174,24 @@ final class FallbackTransport implements ClientTransport {
   @Override
   public CompletableFuture<Outcome> startStoredResolution(TransactionId id, long timeoutMillis) {
     return startCall(
-        (transport, millis) -> transport.startStoredResolution(id, millis),
-        timeoutMillis,
-        Outcome.UNKNOWN);
+            (transport, millis) -> resolveStoredId(transport, id, millis),
+            timeoutMillis,
+            Optional.<Outcome>empty())
+        .thenApply(outcome -> outcome.orElse(Outcome.UNKNOWN));
+  }
+
+  /** The result is empty without an answer. The ID of another member is answered as unknown. */
+  private CompletableFuture<Optional<Outcome>> resolveStoredId(
+      ClientTransport transport, TransactionId id, long timeoutMillis) {
+    CallDeadline deadline = new CallDeadline(timeoutMillis);
+    return transport
+        .startStoredResolution(id, timeoutMillis)
+        .thenApply(
+            outcome ->
+                outcome == Outcome.UNKNOWN
+                        && (deadline.isExpired() || selector.isReplaced(transport))
+                    ? Optional.empty()
+                    : Optional.of(outcome));
   }
 
   @Override

@@ -9,6 +9,7 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,11 +47,15 @@ final class ApiEndpoints {
   private static final String CALL_TAG = "call_tag";
   private static final String TRANSACTION = "transaction";
   private static final String HOLD = "hold_ms";
+  private static final String LOCK_HOLDER = "lock_holder";
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
   private final SnapshotReader snapshots;
   private final RemoteFunctions functions = new RemoteFunctions();
   private final Consumer<TransactionResult> onResult;
+
+  /** Tells this gateway from the others behind one URL. */
+  private final String lockHolder = Long.toHexString(new SecureRandom().nextLong());
 
   ApiEndpoints(SnapshotReader snapshots, Consumer<TransactionResult> onResult) {
     this.snapshots = snapshots;
@@ -71,23 +76,32 @@ final class ApiEndpoints {
   }
 
   void readSnapshot(Exchange exchange, QuorateClient client) throws IOException {
-    List<String> keys = readKeys(exchange, TIMEOUT, TRANSACTION, CALL_TAG, HOLD);
+    List<String> keys = readKeys(exchange, TIMEOUT, TRANSACTION, CALL_TAG, HOLD, LOCK_HOLDER);
+    checkLockHolder(exchange);
     QuorateClient timedClient = applyTimeout(exchange, client);
-    SnapshotReader.SnapshotConsumer sender =
-        records ->
-            exchange.sendResponse(
-                200, Exchange.JSON_TYPE, output -> JsonForms.writeRecords(output, records));
-    if (!sendLockedRecords(exchange, timedClient, keys, sender)) {
-      snapshots.readSnapshot(timedClient, keys, sender);
+    if (!sendLockedRecords(exchange, timedClient, keys)) {
+      snapshots.readSnapshot(
+          timedClient,
+          keys,
+          records ->
+              exchange.sendResponse(
+                  200, Exchange.JSON_TYPE, output -> JsonForms.writeRecords(output, records)));
+    }
+  }
+
+  /** Here the request would wait for the locks of its own function, and rivals would pass it. */
+  private void checkLockHolder(Exchange exchange) {
+    String expectedHolder = exchange.findParameter(LOCK_HOLDER);
+    if (expectedHolder != null && !expectedHolder.equals(lockHolder)) {
+      throw new HttpError(
+          Code.MISDIRECTED,
+          "%s names another gateway than this one, %s; repeat the request, and omit %s once %s has passed"
+              .formatted(LOCK_HOLDER, lockHolder, LOCK_HOLDER, HOLD));
     }
   }
 
   /** Returns false unless the request asks for read locks and gets them. */
-  private boolean sendLockedRecords(
-      Exchange exchange,
-      QuorateClient client,
-      List<String> keys,
-      SnapshotReader.SnapshotConsumer sender)
+  private boolean sendLockedRecords(Exchange exchange, QuorateClient client, List<String> keys)
       throws IOException {
     String id = exchange.findParameter(TRANSACTION);
     int callTag = parseCallTag(exchange);
@@ -100,7 +114,14 @@ final class ApiEndpoints {
     Map<String, VersionedValue> records =
         functions.lockRecords(
             client, TransactionId.parse(id), callTag, keys, holdMillis == null ? 0 : holdMillis);
-    return records != null && snapshots.tryPassRecords(records, sender);
+    return records != null
+        && snapshots.tryPassRecords(
+            records,
+            locked ->
+                exchange.sendResponse(
+                    200,
+                    Exchange.JSON_TYPE,
+                    output -> JsonForms.writeLockedRecords(output, locked, lockHolder)));
   }
 
   void listRecords(Exchange exchange, QuorateClient client) throws IOException {
@@ -177,8 +198,9 @@ final class ApiEndpoints {
 
   void commitWithGivenId(Exchange exchange, QuorateClient client) throws IOException {
     TransactionId id = parseId(exchange);
-    exchange.parseQuery(TIMEOUT, FUNCTION, DEADLINE, ALLOW_EMPTY, CALL_TAG);
+    exchange.parseQuery(TIMEOUT, FUNCTION, DEADLINE, ALLOW_EMPTY, CALL_TAG, LOCK_HOLDER);
     TransactionRequest request = readTransaction(exchange);
+    checkLockHolder(exchange);
     QuorateClient timedClient = applyDeadline(exchange, applyTimeout(exchange, client));
     commitRequest(exchange, timedClient, id, request, new TimingRecorder());
   }
@@ -227,7 +249,8 @@ final class ApiEndpoints {
   }
 
   void resolveOutcome(Exchange exchange, QuorateClient client) throws IOException {
-    exchange.parseQuery(TIMEOUT, FUNCTION, CALL_TAG);
+    exchange.parseQuery(TIMEOUT, FUNCTION, CALL_TAG, LOCK_HOLDER);
+    checkLockHolder(exchange);
     TransactionId id = parseId(exchange);
     QuorateClient timedClient = applyTimeout(exchange, client);
     int callTag = parseCallTag(exchange);

@@ -25,6 +25,7 @@ public final class HttpError extends RuntimeException {
     REQUEST_TIMEOUT(408),
     BODY_TOO_LARGE(413),
     UNSUPPORTED_MEDIA_TYPE(415),
+    MISDIRECTED(421),
     OVERLOADED(429),
     INTERNAL(500),
     UNAVAILABLE(503);

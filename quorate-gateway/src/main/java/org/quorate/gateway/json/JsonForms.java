@@ -121,6 +121,18 @@ public final class JsonForms {
     writeObject(output, json -> writeRecordArray(json, records));
   }
 
+  /** Like {@link #writeRecords}, with {@code "lock_holder"}. */
+  public static void writeLockedRecords(
+      OutputStream output, Map<String, VersionedValue> records, String lockHolder)
+      throws IOException {
+    writeObject(
+        output,
+        json -> {
+          writeRecordArray(json, records);
+          json.writeStringField("lock_holder", lockHolder);
+        });
+  }
+
   /** Returns {@link #formatRecords} with {@code "cursor"}, which is null on the last page. */
   public static String formatPage(RecordPage page) {
     return formatObject(json -> writePageFields(json, page));

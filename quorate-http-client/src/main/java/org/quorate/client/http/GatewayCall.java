@@ -16,11 +16,13 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import okhttp3.Call;
 import okhttp3.Callback;
 import okhttp3.HttpUrl;
 import okhttp3.Interceptor;
 import okhttp3.Request;
+import okhttp3.RequestBody;
 import okhttp3.Response;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ForbiddenException;
@@ -30,7 +32,7 @@ import org.quorate.client.CallDeadline;
 import org.quorate.client.UnavailableException;
 
 /**
- * Sends one request to the gateways in turn, until one of them answers or rejects it. A slow
+ * Sends one request to the gateways in turn, until one of them answers or rejects it. A silent
  * gateway keeps its copy of the request while the next one gets another.
  */
 final class GatewayCall<T> {
@@ -41,6 +43,9 @@ final class GatewayCall<T> {
 
   /** The answer, or else the transient or permanent failure, of one copy of the request. */
   private record Reply<T>(Call call, @Nullable T answer, @Nullable Exception failure) {}
+
+  /** One copy of the request, whose deadline restarts whenever bytes of either body pass. */
+  private record Copy(Call call, AtomicReference<CallDeadline> silenceDeadline) {}
 
   private static final long MAX_HEDGE_DELAY_MILLIS = 5_000;
   private static final long MAX_BACKOFF_MILLIS = 1_000;
@@ -53,10 +58,11 @@ final class GatewayCall<T> {
   private static final long MAX_ANSWER_BYTES = 100L << 20;
 
   private final Gateways gateways;
+  private final CallAffinity affinity;
   private final GatewayRequest request;
   private final Decoder<T> decoder;
   private final BlockingQueue<Reply<T>> replies = new LinkedBlockingQueue<>();
-  private final Map<Integer, Call> pendingCallsByIndex = new HashMap<>();
+  private final Map<Integer, Copy> pendingCallsByIndex = new HashMap<>();
 
   /** Includes the retries that OkHttp makes by itself. */
   private final AtomicInteger transmissionCount = new AtomicInteger();
@@ -64,7 +70,14 @@ final class GatewayCall<T> {
   private String problem = "no gateway answered";
 
   GatewayCall(Gateways gateways, GatewayRequest request, Decoder<T> decoder) {
+    this(gateways, new CallAffinity(gateways), request, decoder);
+  }
+
+  /** Creates one of several requests of a call. */
+  GatewayCall(
+      Gateways gateways, CallAffinity affinity, GatewayRequest request, Decoder<T> decoder) {
     this.gateways = gateways;
+    this.affinity = affinity;
     this.request = request;
     this.decoder = decoder;
   }
@@ -110,12 +123,15 @@ final class GatewayCall<T> {
     CallDeadline deadline = new CallDeadline(timeoutMillis);
     long hedgeDelayMillis = Math.min(timeoutMillis / 2, MAX_HEDGE_DELAY_MILLIS);
     int firstIndex = gateways.getPreferredIndex();
-    int replacementCount = gateways.getReplacementCount();
     CallDeadline nextCopy = new CallDeadline(0);
     try {
       for (int copyCount = 0; !deadline.isExpired() && !gateways.isClosed(); ) {
         if (nextCopy.isExpired()) {
-          if (copyCount > 0 && gateways.getReplacementCount() != replacementCount) {
+          // Another copy would share a slow link with one that is making progress.
+          nextCopy = new CallDeadline(getMillisUntilSilence());
+        }
+        if (nextCopy.isExpired()) {
+          if (copyCount > 0 && affinity.isReplaced()) {
             break;
           }
           if (pendingCallsByIndex.size() < gateways.getCount()) {
@@ -123,7 +139,7 @@ final class GatewayCall<T> {
             if (pendingCallsByIndex.containsKey(index)) {
               continue;
             }
-            sendCopy(index, deadline.getRemainingMillis());
+            sendCopy(index, deadline.getRemainingMillis(), hedgeDelayMillis);
           }
           nextCopy = new CallDeadline(hedgeDelayMillis);
           continue;
@@ -133,7 +149,7 @@ final class GatewayCall<T> {
         if (reply == null) {
           continue;
         }
-        pendingCallsByIndex.values().remove(reply.call());
+        pendingCallsByIndex.values().removeIf(copy -> copy.call().equals(reply.call()));
         if (reply.answer() != null) {
           return Optional.of(reply.answer());
         }
@@ -146,8 +162,15 @@ final class GatewayCall<T> {
       }
       return Optional.empty();
     } finally {
-      pendingCallsByIndex.values().forEach(Call::cancel);
+      pendingCallsByIndex.values().forEach(copy -> copy.call().cancel());
     }
+  }
+
+  private long getMillisUntilSilence() {
+    return pendingCallsByIndex.values().stream()
+        .mapToLong(copy -> requireNonNull(copy.silenceDeadline().get()).getRemainingMillis())
+        .max()
+        .orElse(0);
   }
 
   private @Nullable Reply<T> pollReply(long timeoutMillis) {
@@ -156,7 +179,7 @@ final class GatewayCall<T> {
     return next.isEmpty() ? null : next.get(0);
   }
 
-  private void sendCopy(int index, long remainingMillis) {
+  private void sendCopy(int index, long remainingMillis, long hedgeDelayMillis) {
     long marginMillis = Math.min(remainingMillis / 10, MAX_RESPONSE_MARGIN_MILLIS);
     long gatewayMillis =
         Longs.constrainToRange(remainingMillis - marginMillis, 1, MAX_GATEWAY_TIMEOUT_MILLIS);
@@ -167,15 +190,25 @@ final class GatewayCall<T> {
       url.addQueryParameter(
           "deadline_ms", Long.toString(gateways.getClockMillis() + gatewayMillis));
     }
+    String lockHolder = affinity.findLockHolder();
+    if (lockHolder != null) {
+      url.addQueryParameter("lock_holder", lockHolder);
+    }
+    AtomicReference<CallDeadline> silenceDeadline = new AtomicReference<>(new CallDeadline(0));
+    Runnable onBytes = () -> silenceDeadline.set(new CallDeadline(hedgeDelayMillis));
+    RequestBody body = base.body();
     Call call =
         gateways
             .getHttp()
             .newCall(
                 base.newBuilder()
                     .url(url.build())
+                    .method(
+                        base.method(),
+                        body == null ? null : ObservedBodies.observeRequest(body, onBytes))
                     .tag(AtomicInteger.class, transmissionCount)
                     .build());
-    pendingCallsByIndex.put(index, call);
+    pendingCallsByIndex.put(index, new Copy(call, silenceDeadline));
     call.enqueue(
         new Callback() {
           @Override
@@ -187,7 +220,8 @@ final class GatewayCall<T> {
           public void onResponse(Call unused, Response response) {
             try (response) {
               gateways.recordClock(response);
-              T answer = decodeResponse(response);
+              T answer =
+                  decodeResponse(ObservedBodies.observeResponse(response, onBytes, () -> {}));
               gateways.recordAnswer(index);
               replies.add(new Reply<>(call, answer, null));
             } catch (IOException | RuntimeException failure) {
@@ -227,6 +261,9 @@ final class GatewayCall<T> {
     JsonObject body = JsonObject.parseObject(response.body().string());
     String error = body.findString("error");
     if (error == null) {
+      if (!response.isSuccessful() && body.findString("outcome") == null) {
+        throw new IOException("HTTP status " + response.code() + " without an error or an outcome");
+      }
       return body;
     }
     String message = body.getString("message");

@@ -47,9 +47,6 @@ final class Gateways {
 
   private static final int MAX_IDLE_CONNECTION_COUNT = 16;
 
-  /** Cancelling a request keeps its HTTP/2 connection, so only a ping finds that it is dead. */
-  private static final long PING_INTERVAL_SECONDS = 8;
-
   private final List<HttpUrl> urls;
   private final String invite;
 
@@ -59,8 +56,8 @@ final class Gateways {
   /** The gateway that answered last. */
   private volatile int preferredIndex;
 
-  /** The clock of the gateway that answered last, minus the local one. */
-  private volatile long clockOffsetMillis;
+  /** The clock of the gateway that answered last, minus the monotonic one. */
+  private volatile long clockOffsetMillis = System.currentTimeMillis() - getMonotonicMillis();
 
   private volatile boolean hasClock;
 
@@ -95,7 +92,7 @@ final class Gateways {
             .proxySelector(new TlsProxySelector(ProxySelector.getDefault()))
             .socketFactory(new DirectSocketFactory())
             .addNetworkInterceptor(GatewayCall::countTransmission)
-            .pingInterval(PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
+            .addNetworkInterceptor(new ConnectionMonitor(this::getHttp))
             .followRedirects(false)
             .readTimeout(0, TimeUnit.MILLISECONDS)
             .writeTimeout(0, TimeUnit.MILLISECONDS)
@@ -161,7 +158,7 @@ final class Gateways {
   void recordClock(Response response) {
     Long clockMillis = Longs.tryParse(String.valueOf(response.header("Quorate-Clock-Ms")));
     if (clockMillis != null) {
-      clockOffsetMillis = clockMillis - System.currentTimeMillis();
+      clockOffsetMillis = clockMillis - getMonotonicMillis();
       hasClock = true;
     }
   }
@@ -172,7 +169,12 @@ final class Gateways {
   }
 
   long getClockMillis() {
-    return System.currentTimeMillis() + clockOffsetMillis;
+    return getMonotonicMillis() + clockOffsetMillis;
+  }
+
+  /** A step of the wall clock must not postpone a deadline. */
+  private static long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   /** Makes each running call end when it would next repeat its request. */

@@ -1,6 +1,8 @@
 package org.quorate.client.http;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
@@ -8,6 +10,7 @@ import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
 import org.quorate.client.CallDeadline;
 import org.quorate.client.RepeatedCalls;
 import org.quorate.client.TimingRecorder;
@@ -28,6 +31,7 @@ final class HttpCommit {
 
   private final HttpTransport transport;
   private final Gateways gateways;
+  private final CallAffinity affinity;
   private final HttpWatches watches;
   private final TransactionId id;
   private final int callTag;
@@ -42,19 +46,37 @@ final class HttpCommit {
       TimingRecorder timings) {
     this.transport = transport;
     this.gateways = gateways;
+    affinity = new CallAffinity(gateways);
     this.watches = watches;
     this.id = id;
     this.callTag = callTag;
     this.timings = timings;
   }
 
-  /** Returns the query of a read that is locked for {@code holdMillis}, or ends the locks if 0. */
-  String createReadQuery(long holdMillis) {
-    return "?transaction="
-        + id
-        + "&call_tag="
-        + callTag
-        + (holdMillis > 0 ? "&hold_ms=" + holdMillis : "");
+  /** Returns whether another transport has replaced the gateways since the call started. */
+  boolean isReplaced() {
+    return affinity.isReplaced();
+  }
+
+  /**
+   * Reads for a function. A rerun's read is locked for {@code holdMillis}, or ends the locks if
+   * that is 0.
+   */
+  Map<String, VersionedValue> readRecords(
+      List<String> keys, boolean isRerun, long holdMillis, long timeoutMillis) {
+    CallDeadline deadline = new CallDeadline(timeoutMillis);
+    String query =
+        "?transaction="
+            + id
+            + "&call_tag="
+            + callTag
+            + (holdMillis > 0 ? "&hold_ms=" + holdMillis : "");
+    HttpTransport.Snapshot snapshot =
+        transport.fetchSnapshot(keys, isRerun ? query : "", affinity, timeoutMillis);
+    affinity.setLockHolder(snapshot.lockHolder(), holdMillis);
+    // Rivals wait for the locks, so a locked read waits for no watch.
+    watches.observeRead(snapshot.records(), holdMillis > 0 ? 0 : deadline.getRemainingMillis());
+    return snapshot.records();
   }
 
   /** Returns the result, or null if {@code request} is a function's and has a stale read. */
@@ -71,6 +93,7 @@ final class HttpCommit {
     GatewayCall<Answer> call =
         new GatewayCall<>(
             gateways,
+            affinity,
             new GatewayRequest("PUT", target, ApiJson.encodeRequest(request)),
             answer ->
                 isFromFunction && answer.findString("stale_key") != null
@@ -93,6 +116,7 @@ final class HttpCommit {
       LOGGER.warn("The outcome of transaction {} is unknown: {}", id, call.getProblem());
       return new TransactionResult.Unknown(id);
     }
+    affinity.setLockHolder(null, /* holdMillis= */ 0);
     TransactionResult result = answer.get().result();
     if (result == null && !answer.get().canRerun()) {
       try {
@@ -152,7 +176,7 @@ final class HttpCommit {
             };
     String target = "transactions/" + id + "/resolve?function=true&call_tag=" + callTag;
     TransactionResult result =
-        new GatewayCall<>(gateways, new GatewayRequest("POST", target), decoder)
+        new GatewayCall<>(gateways, affinity, new GatewayRequest("POST", target), decoder)
             .tryFetchAnswer(timeoutMillis)
             .orElse(new TransactionResult.Unknown(id));
     if (result.isCommitted()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
@@ -40,12 +41,18 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
 
   private static final long MAX_HOLD_MILLIS = 10_000;
 
-  private final HttpTransport transport;
   private final TransactionId id;
   private final HttpCommit commit;
   private final CallDeadline deadline;
   private final CallDeadline executionDeadline;
   private Map<String, VersionedValue> reads = ImmutableMap.of();
+
+  /** The execution's latest snapshot. It may have more keys than {@link #reads}. */
+  private Map<String, VersionedValue> snapshot = ImmutableMap.of();
+
+  /** The keys that the latest execution with a read has asked for. */
+  private List<String> requestedKeys = ImmutableList.of();
+
   private int conflictCount;
 
   /** For how long the gateway should lock this execution's reads, or 0 for snapshots. */
@@ -60,9 +67,7 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
    */
   private @Nullable RuntimeException failure;
 
-  HttpFunctionCall(
-      HttpTransport transport, TransactionId id, HttpCommit commit, long timeoutMillis) {
-    this.transport = transport;
+  HttpFunctionCall(TransactionId id, HttpCommit commit, long timeoutMillis) {
     this.id = id;
     this.commit = commit;
     deadline = new CallDeadline(timeoutMillis);
@@ -81,6 +86,7 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
       }
     }
     reads = ImmutableMap.of();
+    snapshot = ImmutableMap.of();
     hasValidatedReads |= !hasEnded();
     return !hasEnded();
   }
@@ -126,21 +132,37 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
     return requireNonNull(result);
   }
 
-  /** Reads the earlier keys again, because all reads of an execution belong to one snapshot. */
+  /**
+   * Reads the earlier keys again, because all reads of an execution belong to one snapshot. A rerun
+   * starts with all keys of the previous execution, so that no rival comes between its reads.
+   */
   private void extendSnapshot(List<String> keys) {
     List<String> allKeys = ImmutableList.copyOf(Iterables.concat(reads.keySet(), keys));
+    List<String> fetchedKeys =
+        reads.isEmpty() && requestedKeys.containsAll(keys) ? requestedKeys : allKeys;
+    requestedKeys = allKeys;
     try {
-      Map<String, VersionedValue> snapshot =
-          transport.readSnapshot(
-              allKeys,
-              conflictCount == 0 ? "" : commit.createReadQuery(holdMillis),
-              executionDeadline.getRemainingMillis());
-      readEndNanos = System.nanoTime();
-      hasValidatedReads = holdMillis == 0 || snapshot.size() == 1;
-      conflictCount += snapshot.entrySet().containsAll(reads.entrySet()) ? 0 : 1;
-      reads = snapshot;
+      if (!snapshot.keySet().containsAll(keys)) {
+        snapshot =
+            commit.readRecords(
+                fetchedKeys,
+                /* isRerun= */ conflictCount > 0,
+                holdMillis,
+                executionDeadline.getRemainingMillis());
+        hasValidatedReads = holdMillis == 0 || snapshot.size() == 1;
+        if (!snapshot.entrySet().containsAll(reads.entrySet())) {
+          recordConflict();
+        }
+        readEndNanos = System.nanoTime();
+      }
+      reads = Maps.toMap(allKeys, key -> requireNonNull(snapshot.get(key)));
     } catch (UnavailableException exception) {
-      refuseAfterDeadline(String.valueOf(exception.getMessage()));
+      if (commit.isReplaced()) {
+        // The call continues on the next transport, which an abort would prevent or delay.
+        result = new TransactionResult.Unknown(id);
+      } else {
+        refuseAfterDeadline(String.valueOf(exception.getMessage()));
+      }
     } catch (ForbiddenException exception) {
       if (exception.getKey() == null) {
         throw exception;
@@ -157,9 +179,13 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
 
   private void commitRequest(TransactionRequest request) {
     result = commit.sendRequest(request, /* isFromFunction= */ true, deadline.getRemainingMillis());
-    if (result != null) {
-      return;
+    if (result == null) {
+      recordConflict();
     }
+  }
+
+  /** Makes the rerun lock its reads, for twice the time that has passed since the latest one. */
+  private void recordConflict() {
     conflictCount++;
     holdMillis =
         Longs.constrainToRange(

@@ -177,12 +177,14 @@ final class HttpSubscription implements ClientTransport.Subscription {
   private boolean readAndDeliver(Consumer<Map<String, VersionedValue>> listener) {
     Map<String, VersionedValue> records = requireNonNull(pendingRecords.getAndSet(null));
     try {
+      // Two watches never wait for each other, because each waits only before it delays others.
+      watches.awaitDeliveries(records.keySet());
       for (int readCount = 0; !floor.permitsRecords(records); readCount++) {
         if (readCount > 0) {
           floor.delayCommits();
         }
         floor.resetVersions();
-        records = transport.readSnapshot(keys, READ_TIMEOUT_MILLIS);
+        records = transport.fetchRecords(keys, READ_TIMEOUT_MILLIS);
       }
     } catch (RuntimeException exception) {
       // The next connection reports the cause, or starts with a snapshot.

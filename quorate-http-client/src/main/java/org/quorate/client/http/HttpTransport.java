@@ -25,6 +25,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.CallDeadline;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.ClientTransport;
 import org.quorate.client.TimingRecorder;
@@ -32,6 +33,9 @@ import org.quorate.protocol.PageRequest;
 
 /** Carries a client's calls over version 1 of the HTTP API. */
 final class HttpTransport implements ClientTransport {
+  /** The answer to a read. {@code lockHolder} names the gateway if it has locked the records. */
+  record Snapshot(Map<String, VersionedValue> records, @Nullable String lockHolder) {}
+
   private final String networkId;
   private final Gateways gateways;
   private final HttpWatches watches = new HttpWatches();
@@ -80,18 +84,31 @@ final class HttpTransport implements ClientTransport {
         () -> keys.isEmpty() ? ImmutableMap.of() : readSnapshot(keys, timeoutMillis));
   }
 
-  Map<String, VersionedValue> readSnapshot(List<String> keys, long timeoutMillis) {
-    return readSnapshot(keys, /* query= */ "", timeoutMillis);
+  private Map<String, VersionedValue> readSnapshot(List<String> keys, long timeoutMillis) {
+    CallDeadline deadline = new CallDeadline(timeoutMillis);
+    Map<String, VersionedValue> records = fetchRecords(keys, timeoutMillis);
+    watches.observeRead(records, deadline.getRemainingMillis());
+    return records;
   }
 
-  Map<String, VersionedValue> readSnapshot(List<String> keys, String query, long timeoutMillis) {
+  /** Reads a snapshot, of which the caller has to tell the watches. */
+  Map<String, VersionedValue> fetchRecords(List<String> keys, long timeoutMillis) {
+    return fetchSnapshot(keys, /* query= */ "", new CallAffinity(gateways), timeoutMillis)
+        .records();
+  }
+
+  /** Like {@link #fetchRecords}, as one of several requests of a call. */
+  Snapshot fetchSnapshot(
+      List<String> keys, String query, CallAffinity affinity, long timeoutMillis) {
     GatewayRequest request =
         new GatewayRequest("POST", "snapshot" + query, ApiJson.encodeKeys(keys));
-    Map<String, VersionedValue> records =
-        new GatewayCall<>(gateways, request, answer -> ApiJson.decodeRecords(answer, keys))
-            .fetchAnswer(timeoutMillis);
-    watches.observeRecords(records);
-    return records;
+    return new GatewayCall<>(
+            gateways,
+            affinity,
+            request,
+            answer ->
+                new Snapshot(ApiJson.decodeRecords(answer, keys), answer.findString("lock_holder")))
+        .fetchAnswer(timeoutMillis);
   }
 
   @Override
@@ -113,12 +130,14 @@ final class HttpTransport implements ClientTransport {
             + "&limit="
             + request.limit()
             + (request.cursor() == null ? "" : "&cursor=" + request.cursor());
+    CallDeadline deadline = new CallDeadline(timeoutMillis);
     return startRequest("GET", target, ApiJson::decodePage, timeoutMillis)
-        .thenApply(
+        .thenApplyAsync(
             page -> {
-              watches.observeRecords(page.records());
+              watches.observeRead(page.records(), deadline.getRemainingMillis());
               return page;
-            });
+            },
+            Gateways.WORKERS);
   }
 
   @Override
@@ -142,7 +161,7 @@ final class HttpTransport implements ClientTransport {
       @Nullable Supplier<TransactionId> idSource,
       TimingRecorder timings,
       long timeoutMillis) {
-    return new HttpFunctionCall(this, id, createCommit(id, callTag, timings), timeoutMillis);
+    return new HttpFunctionCall(id, createCommit(id, callTag, timings), timeoutMillis);
   }
 
   @Override

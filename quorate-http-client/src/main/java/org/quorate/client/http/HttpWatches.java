@@ -29,8 +29,8 @@ final class HttpWatches {
     private volatile CountDownLatch deliveryEnd = new CountDownLatch(0);
 
     /**
-     * Precedes a read, and makes the client report later commits after its delivery, which they
-     * would starve. The read includes the commits that are waiting already.
+     * Precedes a read, and makes the client report later results after its delivery, which they
+     * would starve. The read includes the results that are waiting already.
      */
     void delayCommits() {
       List<CountDownLatch> previous = ImmutableList.of(readEnd, deliveryEnd);
@@ -118,6 +118,31 @@ final class HttpWatches {
     keys.forEach(key -> floor.minVersions.put(key, 0L));
     floors.add(floor);
     return floor;
+  }
+
+  /**
+   * Notes that a call is about to return {@code records}, after waiting for the watches that it
+   * would starve, for up to half of {@code remainingMillis}.
+   */
+  void observeRead(Map<String, VersionedValue> records, long remainingMillis) {
+    if (remainingMillis > 0) {
+      awaitDeliveries(records.keySet(), Math.min(remainingMillis / 2, MAX_READ_WAIT_MILLIS));
+    }
+    observeRecords(records);
+  }
+
+  /** Like {@link #observeRead}, for a watch, which has to check its records again afterwards. */
+  void awaitDeliveries(Set<String> keys) {
+    awaitDeliveries(keys, MAX_READ_WAIT_MILLIS);
+  }
+
+  private void awaitDeliveries(Set<String> keys, long timeoutMillis) {
+    CallDeadline deadline = new CallDeadline(timeoutMillis);
+    for (Floor floor : floors) {
+      if (Iterables.any(keys, floor.minVersions::containsKey)) {
+        var unused = floor.awaitDelivery(deadline);
+      }
+    }
   }
 
   /** Notes that a call or a watch is about to return {@code records}. */

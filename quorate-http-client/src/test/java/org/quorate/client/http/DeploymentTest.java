@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -31,7 +30,6 @@ import okhttp3.Request;
 import okhttp3.Response;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.RestoreSystemProperties;
 import org.quorate.api.Invite;
 import org.quorate.api.Limits;
@@ -41,7 +39,6 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.RecordClient;
 import org.quorate.client.UnavailableException;
-import org.quorate.testing.KnownBugError;
 
 /** The client against real gateway and nginx processes. */
 @Tag("slow")
@@ -158,10 +155,9 @@ class DeploymentTest extends NetworkTest {
     assertThat(relay.getConnectionCount()).isEqualTo(2);
   }
 
-  /** The download takes 32 s, and the reply to the first ping is behind it. */
+  /** The download takes 32 s, so the reply to a ping would wait behind it. */
   @Test
   @RestoreSystemProperties
-  @ExpectedToFail(value = "http2-ping-aborts-slow-download", withExceptions = KnownBugError.class)
   void keepsHttp2ConnectionDuringSlowDownload() throws Exception {
     TcpRelay relay = startNginxBehindRelay();
     relay.limitResponseRate(8_192);
@@ -170,13 +166,8 @@ class DeploymentTest extends NetworkTest {
     RecordClient client =
         network.connectHttp(network.invite, relay.getUrl()).withTimeout(Duration.ofSeconds(90));
 
-    var read = CompletableFuture.supplyAsync(() -> client.getRecord("large"), Gateways.WORKERS);
-    while (!read.isDone()) {
-      KnownBugError.throwIf(relay.getConnectionCount() > 1);
-      Thread.sleep(100);
-    }
-
-    assertThat(read.get().getString()).isEqualTo(value);
+    assertThat(client.getRecord("large").getString()).isEqualTo(value);
+    assertThat(relay.getConnectionCount()).isOne();
   }
 
   /** Returns a relay without connections, once nginx answers. */

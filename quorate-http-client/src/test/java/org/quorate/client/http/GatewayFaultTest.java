@@ -102,6 +102,27 @@ class GatewayFaultTest extends NetworkTest {
   }
 
   @Test
+  void sendsNoCommitBeforeGatewayHasAnsweredInPlaceOfProxy() throws Exception {
+    List<String> methods = new CopyOnWriteArrayList<>();
+    URI proxy =
+        network.startProxy(
+            call -> {
+              methods.add(call.isCommit() ? "PUT" : "GET");
+              if (methods.size() == 1) {
+                call.sendJson(404, "{\"message\":\"no route\"}");
+              } else {
+                call.forwardRequest();
+              }
+            });
+
+    network
+        .connectHttp(network.invite, proxy)
+        .commit(network.operator.createPortableTransactionId(), APPEND);
+
+    assertThat(methods).startsWith("GET", "GET");
+  }
+
+  @Test
   void deadlineFollowsClockInErrorResponse() throws Exception {
     List<String> queries = new CopyOnWriteArrayList<>();
     URI gateway =

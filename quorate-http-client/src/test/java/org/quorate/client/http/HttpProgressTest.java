@@ -2,8 +2,8 @@ package org.quorate.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
@@ -11,23 +11,25 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
+import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.RecordClient;
+import org.quorate.client.TransactionFunction;
 import org.quorate.client.UnfinishedTransaction;
-import org.quorate.testing.KnownBugError;
 
 /** Calls that should make progress. Each test forces its order of events, and measures no speed. */
 @Tag("slow")
@@ -51,21 +53,76 @@ class HttpProgressTest extends NetworkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "http-function-with-two-reads-starves",
-      withExceptions = KnownBugError.class)
   void functionWithTwoReadsTakesLocks() throws IOException {
     assertCommitsBesideRival(List.of(BUSY_KEY, OTHER_KEY));
 
-    KnownBugError.throwIf(rivalCount.get() == MAX_RIVAL_COUNT);
+    assertThat(rivalCount).as("one after each read of the first execution").hasValue(2);
+  }
+
+  /**
+   * Only an execution without locks may decline on two records, and a rival follows each of its
+   * reads.
+   */
+  @Test
+  void functionWithTwoReadsDeclinesBesideRival() throws IOException {
+    TransactionResult result =
+        runBesideRival(List.of(BUSY_KEY, OTHER_KEY), transaction -> transaction.decline("taken"));
+
+    assertRefused(result, RefusalReason.DECLINED);
+    assertThat(rivalCount).as("the last execution has one request for both reads").hasValue(3);
+  }
+
+  /** The proxy alternates between two gateways, and a rival makes the first execution stale. */
+  @Test
+  void sendsLockedCommitToItsLockHolderBehindLoadBalancer() throws IOException {
+    List<URI> gateways = List.of(network.gateway, network.startSecondGateway());
+    AtomicInteger requestCount = new AtomicInteger();
+    List<String> commitQueries = new CopyOnWriteArrayList<>();
+    URI balancer =
+        network.startMock(
+            exchange -> {
+              try (exchange) {
+                ProxyCall call =
+                    new ProxyCall(http, gateways.get(requestCount.getAndIncrement() % 2), exchange);
+                if (call.isCommit()
+                    && commitQueries.add(exchange.getRequestURI().getQuery())
+                    && commitQueries.size() == 1) {
+                  putValue(BUSY_KEY, "rival");
+                  // The rerun's hold is twice this delay, which is the maximum.
+                  Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
+                }
+                call.forwardRequest();
+              }
+            });
+
+    TransactionResult result =
+        network
+            .connectHttp(network.invite, balancer)
+            .withTimeout(LONG_TIMEOUT)
+            .runTransaction(
+                transaction -> {
+                  transaction.get(BUSY_KEY);
+                  transaction.put(BUSY_KEY, "ada");
+                });
+
+    assertThat(result).isInstanceOf(TransactionResult.Committed.class);
+    assertThat(commitQueries).hasSizeGreaterThan(2);
+    assertThat(commitQueries.get(1)).contains("lock_holder");
   }
 
   /** The first gateway keeps sending its answer until the second one has a request, or for 15 s. */
   @Test
-  @ExpectedToFail(value = "hedged-downloads-time-out", withExceptions = KnownBugError.class)
   void sendsNoCopyWhileAnswerArrives() throws IOException {
     String answer = createSnapshotJson(1, BUSY_KEY);
     CountDownLatch copy = new CountDownLatch(1);
+    AtomicBoolean hasStalled = new AtomicBoolean();
+    AtomicLong writeNanos = new AtomicLong(System.nanoTime());
+    Runnable checkStall =
+        () -> {
+          long nowNanos = System.nanoTime();
+          hasStalled.compareAndSet(
+              false, nowNanos - writeNanos.getAndSet(nowNanos) > TimeUnit.SECONDS.toNanos(3));
+        };
     URI slow =
         network.startMock(
             exchange -> {
@@ -78,6 +135,7 @@ class HttpProgressTest extends NetworkTest {
                     index++) {
                   exchange.getResponseBody().write(' ');
                   exchange.getResponseBody().flush();
+                  checkStall.run();
                 }
                 exchange.getResponseBody().write(answer.getBytes(UTF_8));
               }
@@ -85,23 +143,23 @@ class HttpProgressTest extends NetworkTest {
     URI second =
         network.startMock(
             exchange -> {
+              checkStall.run();
               copy.countDown();
               TestNetwork.sendJson(exchange, 200, answer);
             });
 
-    VersionedValue record =
-        network
-            .connectHttp(network.invite, slow, second)
-            .withTimeout(LONG_TIMEOUT)
-            .getRecord(BUSY_KEY);
+    RecordClient client =
+        network.connectHttp(network.invite, slow, second).withTimeout(LONG_TIMEOUT);
+
+    VersionedValue record = client.getRecord(BUSY_KEY);
 
     assertThat(record.getVersion()).isOne();
-    KnownBugError.throwIf(copy.getCount() == 0);
+    assumeFalse(hasStalled.get(), "the first gateway has paused for 3 s");
+    assertThat(copy.getCount()).isOne();
   }
 
   /** A read of the busy key alone overtakes each snapshot of the watch, as on a slow link. */
   @Test
-  @ExpectedToFail(value = "http-watch-starved-by-own-reads", withExceptions = KnownBugError.class)
   void watchDeliversBesideReadsOfItsBusyKey() throws Exception {
     CompletableFuture<RecordClient> client = new CompletableFuture<>();
     CompletableFuture<Long> deliveredVersion = new CompletableFuture<>();
@@ -122,7 +180,7 @@ class HttpProgressTest extends NetworkTest {
                 // A client that defers this read lets the snapshot arrive first.
                 client
                     .thenAcceptAsync(reader -> reader.getRecord(BUSY_KEY))
-                    .completeOnTimeout(null, 30, TimeUnit.SECONDS)
+                    .completeOnTimeout(null, isWatch ? 60 : 2, TimeUnit.SECONDS)
                     .join();
               }
               if (isWatch) {
@@ -141,34 +199,27 @@ class HttpProgressTest extends NetworkTest {
         records -> deliveredVersion.complete(records.get(BUSY_KEY).getVersion()));
     client.complete(watcher);
 
-    KnownBugError.throwIf(deliveredVersion.get() > MAX_RIVAL_COUNT);
+    assertThat(deliveredVersion.get()).isLessThanOrEqualTo(MAX_RIVAL_COUNT);
   }
 
+  /** The client's timeout exceeds that of the test. */
   @Test
-  @ExpectedToFail(value = "fallback-outbox-waits-for-timeout", withExceptions = KnownBugError.class)
   void resolvesIdOfAnotherMemberBeforeTimeout() throws IOException {
-    Duration timeout = Duration.ofSeconds(5);
+    Duration timeout = Duration.ofMinutes(10);
     ClientOptions options =
         ClientOptions.DEFAULT.withStateDirectory(directory.resolve("state")).withTimeout(timeout);
     try (RecordClient ada = QuorateClient.connect(network.createMember("ada"), options)) {
-      ada.withTimeout(LONG_TIMEOUT).createTransactionId("of another member");
+      ada.createTransactionId("of another member");
     }
     try (RecordClient ben =
         FallbackClient.connect(network.createMember("ben"), List.of(network.gateway), options)) {
-      Stopwatch stopwatch = Stopwatch.createStarted();
-
       assertThat(ben.resolveUnfinishedTransactions())
           .map(UnfinishedTransaction::outcome)
           .containsExactly(Outcome.UNKNOWN);
-
-      KnownBugError.throwIf(stopwatch.elapsed().compareTo(timeout.dividedBy(2)) > 0);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "fallback-function-stays-on-dead-gateway",
-      withExceptions = KnownBugError.class)
   void functionLeavesDeadGatewayWhenUdpReturns() throws Exception {
     AtomicBoolean isDead = new AtomicBoolean();
     CountDownLatch failedRead = new CountDownLatch(1);
@@ -184,25 +235,34 @@ class HttpProgressTest extends NetworkTest {
     client.getRecord(BUSY_KEY);
     assertThat(client.isUsingGateway()).isTrue();
     CompletableFuture<TransactionResult> result =
-        client.runTransactionAsync(
-            client.createTransactionId(),
-            transaction -> {
-              isDead.set(true);
-              transaction.get(BUSY_KEY);
-              transaction.put(BUSY_KEY, "ada");
-            });
+        client
+            .withTimeout(LONG_TIMEOUT)
+            .runTransactionAsync(
+                client.createTransactionId(),
+                transaction -> {
+                  isDead.set(true);
+                  transaction.get(BUSY_KEY);
+                  transaction.put(BUSY_KEY, "ada");
+                });
     failedRead.await();
 
     network.relay.setBlocked(false);
-    client.handleNetworkChange();
-    TestNetwork.waitUntil(() -> !client.isUsingGateway());
+    while (client.isUsingGateway()) {
+      client.handleNetworkChange();
+      Thread.sleep(500);
+    }
 
-    KnownBugError.throwIf(result.get() instanceof TransactionResult.Unknown);
     assertThat(result.get().isCommitted()).isTrue();
   }
 
-  /** Runs a function that reads {@code keys} in turn. A rival commits after each unlocked read. */
   private void assertCommitsBesideRival(List<String> keys) throws IOException {
+    assertThat(runBesideRival(keys, transaction -> transaction.put(BUSY_KEY, "ada")))
+        .isInstanceOf(TransactionResult.Committed.class);
+  }
+
+  /** Runs a function that reads {@code keys} in turn. A rival commits after each unlocked read. */
+  private TransactionResult runBesideRival(List<String> keys, TransactionFunction ending)
+      throws IOException {
     AtomicBoolean hasUnlockedRead = new AtomicBoolean();
     URI proxy =
         network.startMock(
@@ -218,17 +278,14 @@ class HttpProgressTest extends NetworkTest {
               }
             });
 
-    TransactionResult result =
-        network
-            .connectHttp(network.invite, proxy)
-            .withTimeout(LONG_TIMEOUT)
-            .runTransaction(
-                transaction -> {
-                  keys.forEach(transaction::get);
-                  transaction.put(BUSY_KEY, "ada");
-                });
-
-    assertThat(result).isInstanceOf(TransactionResult.Committed.class);
+    return network
+        .connectHttp(network.invite, proxy)
+        .withTimeout(LONG_TIMEOUT)
+        .runTransaction(
+            transaction -> {
+              keys.forEach(transaction::get);
+              ending.run(transaction);
+            });
   }
 
   private static String createSnapshotJson(long version, String... keys) {

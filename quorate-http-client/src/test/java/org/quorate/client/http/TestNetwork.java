@@ -87,6 +87,11 @@ final class TestNetwork implements AutoCloseable {
     return addResource(QuorateNode.start(config)).getAddress().address();
   }
 
+  /** Returns the URL of a new gateway, which shares no client with the first one. */
+  URI startSecondGateway() throws IOException {
+    return addResource(startGateway(addResource(QuorateClient.connect(invite)))).getUri();
+  }
+
   /** Returns an invite whose appends need a delegate. */
   Invite createMember(String subject) {
     return new CredentialIssuer(invite)
