@@ -15,4 +15,10 @@
 **Failed attempt.** That alone missed the promise of an async helper around a read, as a second model-run test showed. A stale execution now gets its reads oldest first.
 Withholding them after the function had ended [caused a hang](typescript-stale-read-never-settles.md), and was undone.
 
-**Left.** A function that awaits other work before such a helper's promise, or that ends at an earlier helper's rejection, has to handle that promise itself, as with any other rejection. `stale-read.test.ts` is expected to fail.
+**Helpers that nothing awaits yet.** A function that awaited other work before a helper's promise, or ended at an earlier helper's rejection, still ended the process.
+While a function runs, the client now notes the promises of its asynchronous context through the promise hooks of Node.js, and marks the pending ones as handled once
+the execution is stale. The errors of a stale execution were ignored already. A process-wide handler was rejected, because an application's own handler would still exit.
+
+**Cost of that.** Two hook calls for each promise of the process while a function runs; not measured. It needs Node.js 20.16, like the check for nested transactions.
+
+**Tests.** `stale-read.test.ts`.

@@ -1,11 +1,14 @@
 # A TypeScript function starves on a busy key
 
-**Open.** Found by an independent, model-run test.
+**Fixed.** Found by an independent, model-run test.
 
 **How it showed.** At a round trip of 300 ms, a function reads a key with 5 additions a second. It ran about 20 times and never committed, in 5 of 5 calls. `QuorateHttpClient` commits.
 
 **Cause.** The client never asks for read locks: it sends neither `hold_ms` nor `function=true`.
 
-**Fix to try.** Lock the reads after a conflict, as `HttpFunctionCall` does.
+**Fix.** After a conflict the client creates the next ID first, and locks the rerun's reads under it. A rerun still has a new ID, so a stale locked execution aborts its own.
+As in Java, a decline or an exception on several locked records counts only after a rerun without locks.
 
-**Test.** `failover.test.ts` is expected to fail.
+**Cost.** One more round trip for each rerun, and rivals wait for its locks. No rerun starts in the last quarter of the timeout, up to 4 s.
+
+**Test.** `progress.test.ts`, on a real gateway. It replaces the scripted test.

@@ -1,4 +1,6 @@
+import { computeHoldMs, createCallTag, FunctionLocks } from "./function-locks.js";
 import {
+  addParameter,
   addTimeout,
   type ClientOptions,
   GatewayError,
@@ -9,8 +11,8 @@ import {
   retryUntil,
   waitForBackoff,
 } from "./http.js";
-import { runInScope, runUnnested } from "./nesting.js";
-import { Execution, type Transaction } from "./transaction.js";
+import { runUnnested } from "./nesting.js";
+import { createConflict, Execution, type Transaction } from "./transaction.js";
 import type {
   ChangeOptions,
   ChangePage,
@@ -34,11 +36,11 @@ import {
   type SnapshotJson,
 } from "./wire.js";
 
-const MAX_CALL_TAG = 2 ** 23 - 1;
+const MAX_RESERVE_MS = 4_000;
 
 export interface RunOptions {
   /**
-   * Awaited before each ID is first sent. Store the ID here, and resolve it after a crash. Every
+   * Awaited before each ID is first sent with a commit. Store the ID here, and resolve it after a crash. Every
    * earlier ID of the call was refused.
    */
   readonly onTransactionId?: (id: string) => void | Promise<void>;
@@ -47,6 +49,11 @@ export interface RunOptions {
 function listKeys(request: TransactionRequest): string[] {
   const { expect, put, add, append } = request;
   return [...Object.keys({ ...expect, ...put, ...add, ...append }), ...(request.delete ?? [])];
+}
+
+function createMismatch(id: string, key: string): Refusal {
+  const conflict = createConflict(id, `"${key}" has changed since the transaction read it`);
+  return { ...conflict, kind: "version_mismatch", key };
 }
 
 function createResolution(id: string): HttpRequest {
@@ -65,7 +72,14 @@ export class QuorateClient {
 
   constructor(options: ClientOptions) {
     this.#http = new Http(options);
-    this.#watches = new Watches(this.#http, (keys) => this.getSnapshot(keys));
+    this.#watches = new Watches(this.#http, async (keys) =>
+      decodeSnapshot(
+        await this.#fetchWithRetries<SnapshotJson>(
+          encodeKeyRequest("snapshot", keys),
+          this.#computeDeadline(),
+        ),
+      ),
+    );
     this.#timeoutMs = options.timeoutMs ?? 20_000;
     if (!(this.#timeoutMs > 0 && this.#timeoutMs <= 86_400_000)) {
       throw new RangeError(`timeoutMs must be from 1 to 86400000, got ${this.#timeoutMs}`);
@@ -87,12 +101,13 @@ export class QuorateClient {
         value === undefined || value === null ? [] : `${name}=${encodeURIComponent(value)}`,
       )
       .join("&");
+    const deadline = this.#computeDeadline();
     const page = await this.#fetchWithRetries<SnapshotJson & Pick<RecordPage, "cursor">>(
       { method: "GET", target: `list?${query}` },
-      this.#computeDeadline(),
+      deadline,
     );
     const records = decodeSnapshot(page);
-    this.#watches.recordRead(records);
+    await this.#watches.recordDeferredRead(records, deadline);
     return { records, cursor: page.cursor };
   }
 
@@ -138,7 +153,7 @@ export class QuorateClient {
 
   /**
    * Runs `body`, and commits its writes provided that no record it read has changed. After a
-   * conflict it runs `body` again under a new ID. If it rejects, as it does with an exception of
+   * conflict it runs `body` again under a new ID, with locks on its reads. If it rejects, as it does with an exception of
    * `body`, nothing was committed, except as for `commit`. `body` must not start another transaction.
    */
   runTransaction(
@@ -153,32 +168,79 @@ export class QuorateClient {
     options: RunOptions,
   ): Promise<TransactionResult> {
     const deadline = this.#computeDeadline();
+    // The end of the timeout is kept for turning a contended call into a definite refusal.
+    const rerunDeadline = deadline - Math.min(this.#timeoutMs / 4, MAX_RESERVE_MS);
+    let previousKeys: readonly string[] = [];
+    let locks: FunctionLocks | undefined;
     for (let retryCount = 0; ; retryCount++) {
+      const readTimes: number[] = [];
+      const currentLocks = locks;
       const execution = new Execution(
-        (keys) => this.#readSnapshot(keys, deadline),
+        async (keys) => {
+          const snapshot = await this.#readSnapshot(keys, deadline, currentLocks);
+          readTimes.push(performance.now());
+          return snapshot;
+        },
         () => this.#readTime(deadline),
+        previousKeys,
       );
-      // The ID arrives while the function reads, so it costs no round trip.
-      const [id, canRerun] = await Promise.all([
-        this.#createId(deadline),
-        runInScope(() => execution.runFunction(body)),
-      ]);
-      const refusal = execution.findRefusal(id);
-      let result: TransactionResult;
-      if (refusal) {
-        result = await this.#abortId(refusal, deadline);
-      } else {
-        await options.onTransactionId?.(id);
-        result = await this.#commit(id, execution.buildRequest(), deadline);
-      }
-      if (result.outcome !== "refused" || result.reason !== "conflict" || !canRerun) {
+      const { result, needsLocks } = await this.#runExecution(
+        execution,
+        body,
+        options,
+        deadline,
+        locks,
+      );
+      if (result.outcome !== "refused" || result.reason !== "conflict" || !execution.canRerun()) {
         return result;
       }
+      const holdMs = computeHoldMs(
+        readTimes.at(execution.isStale() ? -2 : -1) ?? performance.now(),
+      );
+      previousKeys = execution.getRequestedKeys();
       await waitForBackoff(retryCount);
-      if (performance.now() >= deadline) {
+      if (performance.now() >= rerunDeadline) {
         return result;
       }
+      locks = needsLocks ? new FunctionLocks(await this.#createId(deadline), holdMs) : undefined;
     }
+  }
+
+  /** Runs `body` once, and ends its ID. `needsLocks` applies to the rerun after a conflict. */
+  async #runExecution(
+    execution: Execution,
+    body: (transaction: Transaction) => void | Promise<void>,
+    options: RunOptions,
+    deadline: number,
+    locks: FunctionLocks | undefined,
+  ): Promise<{ result: TransactionResult; needsLocks: boolean }> {
+    // Without locks, the ID arrives while the function reads, so it costs no round trip.
+    const [id, failure] = await Promise.all([
+      locks?.id ?? this.#createId(deadline),
+      execution.runFunction(body).then(
+        () => undefined,
+        (error) => (locks ? { error } : Promise.reject(error)),
+      ),
+    ]);
+    const refusal = execution.findRefusal(id);
+    if (!failure && !refusal) {
+      await options.onTransactionId?.(id);
+      const result = await this.#commit(id, execution.buildRequest(), deadline, locks);
+      return { result, needsLocks: true };
+    }
+    // Only a commit proves that the locks were held, so any other ending needs a rerun without.
+    const isUnproven = locks !== undefined && execution.hasSeveralRecords() && !execution.isStale();
+    const result = await this.#abortId(
+      refusal && !isUnproven
+        ? refusal
+        : createConflict(id, "the function has ended on records that may have changed"),
+      deadline,
+      locks,
+    );
+    if (failure && !isUnproven) {
+      throw failure.error;
+    }
+    return { result, needsLocks: !isUnproven };
   }
 
   /** Returns the final outcome of `id`, and aborts it unless it has committed. */
@@ -210,20 +272,25 @@ export class QuorateClient {
     id: string,
     request: TransactionRequest,
     deadline: number,
+    locks?: FunctionLocks,
   ): Promise<TransactionResult> {
-    // By this tag, a repeated request recognizes the commit of the first one.
-    const callTag = 1 + Math.floor(Math.random() * MAX_CALL_TAG);
-    const target = `transactions/${encodeURIComponent(id)}?call_tag=${callTag}`;
+    const query = locks ? `call_tag=${locks.callTag}&function=true` : `call_tag=${createCallTag()}`;
+    const target = `transactions/${encodeURIComponent(id)}?${query}`;
     const put = { method: "PUT", target, body: encodeRequest(request) };
     const keys = listKeys(request);
     let requestCount = 0;
     try {
       return await retryUntil(deadline, async () => {
         requestCount++;
-        const result = await this.#http.fetchJson<TransactionResult>(
-          addTimeout(put, deadline),
+        const result = await this.#http.fetchJson<TransactionResult & { stale_key?: string }>(
+          addTimeout(locks?.addHolder(put) ?? put, deadline),
           deadline,
         );
+        if (locks && result.stale_key !== undefined) {
+          // The ID is still open, and the rerun takes a new one.
+          locks.setHolder(undefined);
+          return await this.#abortId(createMismatch(id, result.stale_key), deadline, locks);
+        }
         // With an error, the credential has ended, and a repeated request would learn no more.
         if (result.outcome === "unknown" && !("error" in result)) {
           throw new Error(`the outcome of ${id} is unknown`);
@@ -249,18 +316,32 @@ export class QuorateClient {
   }
 
   /** Any client may commit the ID of `refusal`, so the refusal is final only once it is aborted. */
-  async #abortId(refusal: Refusal, deadline: number): Promise<TransactionResult> {
+  async #abortId(
+    refusal: Refusal,
+    deadline: number,
+    locks?: FunctionLocks,
+  ): Promise<TransactionResult> {
     const { id } = refusal;
+    const request = locks
+      ? addParameter(createResolution(id), `function=true&call_tag=${locks.callTag}`)
+      : createResolution(id);
     try {
       return await retryUntil(deadline, async () => {
-        const { outcome } = await this.#http.fetchJson<{ outcome: Outcome }>(
-          addTimeout(createResolution(id), deadline),
+        const answer = await this.#http.fetchJson<{ outcome: Outcome; by_earlier_call?: boolean }>(
+          addTimeout(locks?.addHolder(request) ?? request, deadline),
           deadline,
         );
-        if (outcome === "unknown") {
-          throw new Error(`the outcome of ${id} is unknown`);
+        switch (answer.outcome) {
+          case "aborted":
+            return refusal;
+          case "committed":
+            await this.#watches.recordCommit(undefined, deadline);
+            return { id, outcome: "committed", by_earlier_call: answer.by_earlier_call ?? true };
+          case "expired":
+            return { id, outcome: "expired" };
+          default:
+            throw new Error(`the outcome of ${id} is unknown`);
         }
-        return outcome === "aborted" ? refusal : { id, outcome: "expired" };
       });
     } catch (error) {
       if (isPermanent(error)) {
@@ -270,9 +351,28 @@ export class QuorateClient {
     }
   }
 
-  async #readSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {
+  async #readSnapshot(
+    keys: readonly string[],
+    deadline: number,
+    locks?: FunctionLocks,
+  ): Promise<Snapshot> {
     const request = encodeKeyRequest("snapshot", keys);
-    const snapshot = decodeSnapshot(await this.#fetchWithRetries<SnapshotJson>(request, deadline));
+    if (!locks) {
+      const snapshot = decodeSnapshot(
+        await this.#fetchWithRetries<SnapshotJson>(request, deadline),
+      );
+      await this.#watches.recordDeferredRead(snapshot, deadline);
+      return snapshot;
+    }
+    const answer = await retryUntil(deadline, () =>
+      this.#http.fetchJson<SnapshotJson>(
+        addTimeout(locks.addHolder(locks.addLockParameters(request)), deadline),
+        deadline,
+      ),
+    );
+    locks.setHolder(answer.lock_holder);
+    const snapshot = decodeSnapshot(answer);
+    // Rivals wait for the locks, so a locked read waits for no watch.
     this.#watches.recordRead(snapshot);
     return snapshot;
   }

@@ -58,15 +58,16 @@ const MAX_BACKOFF_MS = 1_000;
 /** The statuses that reject a request for its content, whether from a gateway or a proxy. */
 const BAD_INPUT_STATUSES = [400, 413, 414, 415, 431];
 
+/** A gateway's rejections of the caller. Any other `error` may be a proxy's. */
+const PERMANENT_CODES = ["unauthorized", "generation_changed", "forbidden"];
+
 /** Returns whether repeating the request cannot help. Any other failure may be transient. */
 export function isPermanent(error: unknown): boolean {
-  if (!(error instanceof GatewayError)) {
-    return false;
-  }
   // A proxy may answer with a 404 or a redirect while its gateway is down.
-  return error.code === "http"
-    ? BAD_INPUT_STATUSES.includes(error.status)
-    : error.status < 500 && ![408, 429].includes(error.status);
+  return (
+    error instanceof GatewayError &&
+    (BAD_INPUT_STATUSES.includes(error.status) || PERMANENT_CODES.includes(error.code))
+  );
 }
 
 /** Returns whether `answer` is an outcome that its gateway has found no quorum for. */
@@ -131,7 +132,7 @@ export class Http {
   readonly #headers: Headers;
   readonly #fetch: typeof fetch;
   #gatewayIndex = 0;
-  /** The clock of the gateway that answered last, minus the local one. */
+  /** The clock of the gateway that answered last, minus the monotonic one. */
   #clockOffsetMs?: number;
 
   constructor(options: ClientOptions) {
@@ -158,10 +159,15 @@ export class Http {
     }
     const remainingMs = Math.max(Math.ceil(deadline - performance.now()), 0);
     const signal = AbortSignal.timeout(remainingMs + RESPONSE_GRACE_MS);
-    const deadlineMs = Date.now() + (this.#clockOffsetMs ?? 0) + remainingMs;
+    const deadlineMs = this.#readClock() + remainingMs;
     const sent =
       request.method === "PUT" ? addParameter(request, `deadline_ms=${deadlineMs}`) : request;
     return this.#sendRequest(sent, signal, async (response) => parseJson(await response.text()));
+  }
+
+  #readClock(): number {
+    const offsetMs = this.#clockOffsetMs;
+    return offsetMs === undefined ? Date.now() : Math.floor(performance.now() + offsetMs);
   }
 
   /** Sends later requests to the next gateway, and returns whether there is another one. */
@@ -190,7 +196,9 @@ export class Http {
     try {
       const response = await fetchTarget(target, init);
       const clockMs = Number.parseInt(response.headers.get("Quorate-Clock-Ms") ?? "", 10);
-      this.#clockOffsetMs = Number.isNaN(clockMs) ? this.#clockOffsetMs : clockMs - Date.now();
+      this.#clockOffsetMs = Number.isNaN(clockMs)
+        ? this.#clockOffsetMs
+        : clockMs - performance.now();
       const answer = await (response.ok
         ? readSuccess(response)
         : readFailure<T>(response, () => fetchTarget("invite", { method: "GET" })));

@@ -1,3 +1,4 @@
+import { FunctionScope } from "./nesting.js";
 import type {
   Addition,
   Refusal,
@@ -50,6 +51,18 @@ function markHandled<T>(read: Promise<T>): Promise<T> {
   return read;
 }
 
+export function createConflict(id: string, detail: string): Refusal {
+  return {
+    id,
+    outcome: "refused",
+    reason: "conflict",
+    detail,
+    kind: null,
+    key: null,
+    retryable: true,
+  };
+}
+
 function copyValue(value: Value): Value {
   return value instanceof Uint8Array ? new Uint8Array(value) : value;
 }
@@ -58,7 +71,7 @@ export class Execution implements Transaction {
   /** Whether a record changed between two reads, which voids this execution. */
   #isStale = false;
 
-  readonly #readSnapshot: (keys: string[]) => Promise<Snapshot>;
+  readonly #readSnapshot: (keys: readonly string[]) => Promise<Snapshot>;
   readonly #readTime: () => Promise<Date>;
   #time?: Promise<Date>;
   #declineDetail?: string;
@@ -67,7 +80,12 @@ export class Execution implements Transaction {
   readonly #pendingReads: PendingRead[] = [];
   #isDelivering = false;
   #hasUnawaitedCall = false;
+  readonly #scope = new FunctionScope();
+  /** The records that the function has asked for. */
   #snapshot: Snapshot = new Map();
+  /** The latest answer, which may have more keys. */
+  #fetched: Snapshot = new Map();
+  #requestedKeys: readonly string[];
   #latestRead: Promise<unknown> = Promise.resolve();
   readonly #writtenKeys = new Set<string>();
   readonly #puts = new Map<string, Value>();
@@ -75,13 +93,38 @@ export class Execution implements Transaction {
   readonly #additions = new Map<string, Addition>();
   readonly #suffixes = new Map<string, Value>();
 
-  constructor(readSnapshot: (keys: string[]) => Promise<Snapshot>, readTime: () => Promise<Date>) {
+  /** The first read fetches all `previousKeys` if it has no others, so that no rival comes between. */
+  constructor(
+    readSnapshot: (keys: readonly string[]) => Promise<Snapshot>,
+    readTime: () => Promise<Date>,
+    previousKeys: readonly string[],
+  ) {
     this.#readTime = readTime;
     this.#readSnapshot = readSnapshot;
+    this.#requestedKeys = previousKeys;
+  }
+
+  /** Returns the keys that the function has asked for, or `previousKeys` if there are none. */
+  getRequestedKeys(): readonly string[] {
+    return this.#requestedKeys;
+  }
+
+  /** Returns whether the reads come from a snapshot of several records. */
+  hasSeveralRecords(): boolean {
+    return this.#fetched.size > 1;
+  }
+
+  /** Returns whether the function, which has ended, cannot have started another transaction. */
+  canRerun(): boolean {
+    return this.#scope.canRerun;
   }
 
   /** Runs `body`. Unless the execution is stale, rejects if `body` or one of its reads does. */
-  async runFunction(body: (transaction: Transaction) => void | Promise<void>): Promise<void> {
+  runFunction(body: (transaction: Transaction) => void | Promise<void>): Promise<void> {
+    return this.#scope.runFunction(() => this.#runBody(body));
+  }
+
+  async #runBody(body: (transaction: Transaction) => void | Promise<void>): Promise<void> {
     try {
       await body(this);
       this.#phase = "returned";
@@ -96,6 +139,7 @@ export class Execution implements Transaction {
       if (!this.#isStale) {
         throw error;
       }
+      this.#scope.ignoreRejections();
     }
     this.#checkAwaited();
   }
@@ -149,19 +193,17 @@ export class Execution implements Transaction {
 
   /** Returns the result if this execution must not be sent. */
   findRefusal(id: string): Refusal | undefined {
-    const refusal = { id, outcome: "refused", kind: null, key: null } as const;
     if (this.#isStale) {
-      return {
-        ...refusal,
-        reason: "conflict",
-        detail: "a record changed between reads",
-        retryable: true,
-      };
+      return createConflict(id, "a record changed between reads");
     }
     const detail = this.#declineDetail;
     return detail === undefined
       ? undefined
-      : { ...refusal, reason: "declined", detail, retryable: false };
+      : { ...createConflict(id, detail), reason: "declined", retryable: false };
+  }
+
+  isStale(): boolean {
+    return this.#isStale;
   }
 
   buildRequest(): TransactionRequest {
@@ -199,6 +241,9 @@ export class Execution implements Transaction {
     for (let read = this.#pendingReads.at(-1); read; read = this.#pendingReads.at(-1)) {
       await read.settlement;
       if (read === this.#pendingReads.at(-1)) {
+        if (this.#isStale) {
+          this.#scope.ignoreRejections();
+        }
         (this.#isStale ? this.#pendingReads.shift() : this.#pendingReads.pop())?.deliver();
         if (this.#pendingReads.length > 0) {
           await waitForNextTask();
@@ -212,7 +257,15 @@ export class Execution implements Transaction {
     if (keys.every((key) => this.#snapshot.has(key))) {
       return;
     }
-    const next = await this.#readSnapshot([...this.#snapshot.keys(), ...keys]);
+    const allKeys = [...new Set([...this.#snapshot.keys(), ...keys])];
+    const previousKeys = this.#requestedKeys;
+    this.#requestedKeys = allKeys;
+    if (!keys.every((key) => this.#fetched.has(key))) {
+      const isRepeated =
+        this.#snapshot.size === 0 && keys.every((key) => previousKeys.includes(key));
+      this.#fetched = await this.#readSnapshot(isRepeated ? previousKeys : allKeys);
+    }
+    const next = new Map([...this.#fetched].filter(([key]) => allKeys.includes(key)));
     for (const [key, record] of this.#snapshot) {
       if (next.get(key)?.version !== record.version) {
         this.#isStale = true;

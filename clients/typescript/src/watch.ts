@@ -12,6 +12,9 @@ import {
 /** The gateway writes to a watch at least every 2 s, so a longer gap means a dead connection. */
 const IDLE_TIMEOUT_MS = 15_000;
 
+/** The longest that a read or another watch waits for a watch that it would overtake. */
+const MAX_DEFERRAL_MS = 5_000;
+
 /** While "polling", changes arrive late. While "disconnected", the last snapshot may be stale. */
 export type WatchState = "connected" | "polling" | "disconnected";
 
@@ -149,6 +152,7 @@ export class Watches {
   readonly #readSnapshot: (keys: string[]) => Promise<Snapshot>;
   readonly #watches = new Set<OpenWatch>();
 
+  /** `readSnapshot` does not record its result here. */
   constructor(http: Http, readSnapshot: (keys: string[]) => Promise<Snapshot>) {
     this.#http = http;
     this.#readSnapshot = readSnapshot;
@@ -169,20 +173,35 @@ export class Watches {
    * @param keys undefined if they are not known
    */
   async recordCommit(keys: readonly string[] | undefined, deadline: number): Promise<void> {
-    const listAffected = () =>
-      [...this.#watches].filter((watch) => keys?.some((key) => watch.minVersions.has(key)) ?? true);
-    const refreshes = listAffected().flatMap((watch) => watch.refresh ?? []);
+    await this.#waitForRefreshes(keys, deadline - performance.now());
+    for (const watch of this.#listWatches(keys)) {
+      watch.isOvertaken = true;
+    }
+  }
+
+  /** Like `recordRead`, but a watch's read in progress is delivered first, as for a commit. */
+  async recordDeferredRead(snapshot: Snapshot, deadline: number): Promise<void> {
+    const timeoutMs = Math.min((deadline - performance.now()) / 2, MAX_DEFERRAL_MS);
+    await this.#waitForRefreshes([...snapshot.keys()], timeoutMs);
+    this.recordRead(snapshot);
+  }
+
+  #listWatches(keys: readonly string[] | undefined): OpenWatch[] {
+    return [...this.#watches].filter(
+      (watch) => keys?.some((key) => watch.minVersions.has(key)) ?? true,
+    );
+  }
+
+  async #waitForRefreshes(keys: readonly string[] | undefined, timeoutMs: number): Promise<void> {
+    const refreshes = this.#listWatches(keys).flatMap((watch) => watch.refresh ?? []);
     if (refreshes.length > 0) {
       await new Promise<unknown>((resolve) => {
-        const timer = setTimeout(resolve, deadline - performance.now());
+        const timer = setTimeout(resolve, timeoutMs);
         void Promise.all(refreshes)
           .then(waitForNextTask)
           .then(resolve)
           .then(() => clearTimeout(timer));
       });
-    }
-    for (const watch of listAffected()) {
-      watch.isOvertaken = true;
     }
   }
 
@@ -254,6 +273,8 @@ export class Watches {
         });
         for await (const [event, snapshotNumber] of skipToLatest(events)) {
           let snapshot = decodeSnapshot(event);
+          // Two watches never wait for each other, because each waits only before its own read.
+          await this.#waitForRefreshes(keys, MAX_DEFERRAL_MS);
           while (
             (watch.isOvertaken || !hasVersions(snapshot, watch.minVersions)) &&
             !signal?.aborted

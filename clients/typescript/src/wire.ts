@@ -19,6 +19,7 @@ interface RecordJson {
 
 export interface SnapshotJson {
   records: RecordJson[];
+  lock_holder?: string;
 }
 
 /** Keeps a long version as a string, which JSON.parse would round. No JSON string can match. */

@@ -66,7 +66,6 @@ describe("the contract of every client", { timeout: 300_000 }, () => {
   for (const [status, error] of [
     [401, "unauthorized"],
     [403, "forbidden"],
-    [404, "not_found"],
   ] as const) {
     test(`reports ${error} after a commit as an unknown outcome`, async () => {
       const rejection = { error, message: "from the proxy" };
@@ -81,6 +80,21 @@ describe("the contract of every client", { timeout: 300_000 }, () => {
       assert.equal(await readValue(error), "ada");
     });
   }
+
+  test("repeats a commit after not_found", async () => {
+    const rejections = [
+      Response.json({ error: "not_found", message: "from the proxy" }, { status: 404 }),
+    ];
+    const client = network.createClient({
+      fetch: repeatCommits(async (url, init) => rejections.pop() ?? fetch(url, init)),
+    });
+    const id = await client.createTransactionId();
+
+    const result = await client.commit(id, { append: { not_found: "ada" } });
+
+    assert.deepEqual(result, { ...result, id, outcome: "committed", by_earlier_call: false });
+    assert.equal(await readValue("not_found"), "ada");
+  });
 
   test("rejects the ID of another member", async () => {
     const [ada, ben] = await Promise.all([createMember("ada"), createMember("ben")]);

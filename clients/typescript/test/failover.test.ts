@@ -2,7 +2,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { QuorateClient } from "../src/index.js";
-import { testKnownBug } from "./known-bug.js";
 
 const ID = "01b8dac5-db81-76c5-86a8-e168039fd12a";
 const SNAPSHOT = { records: [{ key: "drill", version: 1, value: "free" }] };
@@ -39,58 +38,13 @@ for (const status of [302, 404]) {
   });
 }
 
-testKnownBug(
-  "locks a function's reads after its first conflict",
-  { name: "typescript-function-starves", correctResult: 1, knownWrongResult: 4 },
-  async () => {
-    let isLocked = false;
-    let conflictCount = 0;
-    const client = new QuorateClient({
-      url: "http://127.0.0.1:1",
-      // A rival changes the record after each of the first 4 reads that take no lock.
-      fetch: async (url, init) => {
-        const { pathname, searchParams } = new URL(String(url));
-        if (pathname.endsWith("/snapshot")) {
-          isLocked = searchParams.has("hold_ms");
-          return Response.json(SNAPSHOT);
-        }
-        if (init?.method !== "PUT" || isLocked || conflictCount === 4) {
-          return Response.json({ id: ID, outcome: "committed" });
-        }
-        conflictCount++;
-        const refusal = {
-          id: ID,
-          outcome: "refused",
-          reason: "conflict",
-          kind: "version_mismatch",
-        };
-        return Response.json(refusal, { status: searchParams.has("function") ? 412 : 409 });
-      },
-    });
+for (const body of [
+  { status: 404, error: "Not Found" },
+  { error: "not_found", message: "no route" },
+]) {
+  test(`reads at the next gateway after a proxy's JSON error ${body.error}`, async () => {
+    const client = createClient(() => Response.json(body, { status: 404 }), SNAPSHOT);
 
-    await client.runTransaction(async (transaction) => {
-      transaction.put("drill", `${(await transaction.get("drill")).value}!`);
-    });
-
-    return conflictCount;
-  },
-);
-
-testKnownBug(
-  "reads at the next gateway after a proxy's 404 in JSON",
-  {
-    name: "typescript-stays-on-proxy-json-404",
-    correctResult: "free",
-    knownWrongResult: "HTTP status 404",
-  },
-  () =>
-    createClient(
-      () => Response.json({ status: 404, error: "Not Found" }, { status: 404 }),
-      SNAPSHOT,
-    )
-      .getSnapshot(["drill"])
-      .then(
-        (snapshot) => snapshot.get("drill")?.value,
-        (error) => error.message,
-      ),
-);
+    assert.equal((await client.getSnapshot(["drill"])).get("drill")?.value, "free");
+  });
+}

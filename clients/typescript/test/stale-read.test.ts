@@ -5,46 +5,65 @@ import { spawnSync } from "node:child_process";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { QuorateClient } from "../src/index.js";
-import { testKnownBug } from "./known-bug.js";
 
-/** Its scripted gateway changes the record "a" once, between the first two snapshots. */
-const PROGRAM = `
-  import { setImmediate } from "node:timers/promises";
-  import { QuorateClient } from "${new URL("../src/index.js", import.meta.url)}";
-  let snapshotCount = 0;
-  const fetch = async (url) => {
-    if (!url.pathname.endsWith("/snapshot")) {
-      return Response.json({ id: "01b8dac5-db81-76c5-86a8-e168039fd12a", outcome: "committed" });
-    }
-    const version = Math.min(++snapshotCount, 2);
-    const keys = url.searchParams.getAll("key");
-    return Response.json({ records: keys.map((key) => ({ key, version, value: "1" })) });
-  };
-  await new QuorateClient({ url: "http://127.0.0.1:1", fetch }).runTransaction(async (transaction) => {
-    await transaction.get("a");
+/** Runs `body` against a scripted gateway that changes "a" once, after the first snapshot. */
+function runProgram(body: string) {
+  const program = `
+    import { setImmediate, setTimeout } from "node:timers/promises";
+    import { QuorateClient } from "${new URL("../src/index.js", import.meta.url)}";
+    let snapshotCount = 0;
+    const fetch = async (url) => {
+      if (!url.pathname.endsWith("/snapshot")) {
+        const outcome = url.pathname.endsWith("/resolve") ? "aborted" : "committed";
+        return Response.json({ id: "01b8dac5-db81-76c5-86a8-e168039fd12a", outcome });
+      }
+      const version = Math.min(++snapshotCount, 2);
+      const keys = url.searchParams.getAll("key");
+      return Response.json({ records: keys.map((key) => ({ key, version, value: "1" })) });
+    };
+    const client = new QuorateClient({ url: "http://127.0.0.1:1", fetch });
+    const result = await client.runTransaction(async (transaction) => {
+      await transaction.get("a");
+      ${body}
+    });
+    console.log(result.outcome, snapshotCount);
+  `;
+  return spawnSync(process.execPath, ["--input-type=module", "--eval", program], {
+    encoding: "utf8",
+  });
+}
+
+for (const [title, body] of Object.entries({
+  "awaits other work before a helper's stale read": `
     const helper = (async () => (await transaction.get("b")).value)();
     for (let index = 0; index < 1000; index++) await setImmediate();
-    transaction.put("a", await helper);
-  }).then((result) => console.log(result.outcome), () => console.log("rejected"));
-`;
-
-testKnownBug(
-  "reruns a function that awaits other work before a helper's stale read",
-  {
-    name: "typescript-conflict-kills-process",
-    correctResult: "committed",
-    knownWrongResult: "has changed since",
-  },
-  async () => {
-    const child = spawnSync(process.execPath, ["--input-type=module", "--eval", PROGRAM], {
-      encoding: "utf8",
+    transaction.put("a", await helper);`,
+  "ends before its other helpers reject": `
+    const helpers = ["b", "c", "d"].map(async (key, index) => {
+      try {
+        return await transaction.get(key);
+      } finally {
+        await setTimeout(100 * index);
+      }
     });
+    for (const helper of helpers) await helper;`,
+})) {
+  test(`reruns a function that ${title}`, () => {
+    const child = runProgram(body);
 
-    return child.status === 0
-      ? child.stdout.trim()
-      : (child.stderr.match(/has changed since/)?.[0] ?? child.stderr);
-  },
-);
+    assert.equal(child.status, 0, child.stderr);
+    assert.match(child.stdout, /^committed [3-9]/);
+  });
+}
+
+test("leaves a rejection of a current execution unhandled", () => {
+  const child = runProgram(
+    `void (async () => { await setImmediate(); throw new Error("own failure"); })(); await setTimeout(10);`,
+  );
+
+  assert.match(child.stderr, /own failure/);
+  assert.notEqual(child.status, 0);
+});
 
 test("settles every read of a stale execution", async () => {
   let snapshotCount = 0;
@@ -56,7 +75,7 @@ test("settles every read of a stale execution", async () => {
       if (keys.length === 0) {
         return Response.json({
           id: "01b8dac5-db81-76c5-86a8-e168039fd12a",
-          outcome: "committed",
+          outcome: String(url).includes("/resolve") ? "aborted" : "committed",
         });
       }
       const version = Math.min(++snapshotCount, 2);
