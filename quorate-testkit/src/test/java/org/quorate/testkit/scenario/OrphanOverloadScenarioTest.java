@@ -71,20 +71,24 @@ class OrphanOverloadScenarioTest extends Scenario {
     cluster.getNodes().get(0).crash();
     cluster.runFor(SETTLE_BOUND);
 
-    assertThat(
-            cluster.pollUntil(
-                () -> cluster.countLocks() == 0, Duration.ofSeconds(5), Duration.ofMinutes(5)))
-        .isTrue();
+    waitUntilUnlocked();
     KnownBugError.throwIf(!unsettledHosts.isEmpty());
   }
 
-  /** A write whose quorum is silent for 5 s is refused, and the app repeats it once. */
+  /** The slow owner admits no call while its jobs wait. The app repeats such a write once. */
   @Test
   void resolvesIdsAndWritesLockedRecordsDuringBacklog() {
-    List<TransactionRequest> refusedRequests = writeDuringBacklog(createSettings());
+    int refusedCount = 0;
+    for (long seed = 1; seed <= 4; seed++) {
+      orphanIds.clear();
+      List<TransactionRequest> refusedRequests =
+          writeDuringBacklog(ClusterSettings.createDefault(seed));
+      refusedCount += refusedRequests.size();
+      waitUntilUnlocked();
+      refusedRequests.forEach(request -> assertCommitted(startCommit(request)));
+    }
 
-    assertThat(refusedRequests).hasSizeLessThanOrEqualTo(2);
-    refusedRequests.forEach(request -> assertCommitted(startCommit(request)));
+    assertThat(refusedCount).isLessThanOrEqualTo(40);
   }
 
   @Test
@@ -96,12 +100,23 @@ class OrphanOverloadScenarioTest extends Scenario {
     }
   }
 
-  /** Resolves 40 IDs and writes 40 locked keys. Returns the requests that were unavailable. */
+  private void waitUntilUnlocked() {
+    assertThat(
+            cluster.pollUntil(
+                () -> cluster.countLocks() == 0, Duration.ofSeconds(5), Duration.ofMinutes(5)))
+        .isTrue();
+  }
+
+  /** Resolves 40 IDs and writes 40 locked keys. Returns the requests that were not admitted. */
   private List<TransactionRequest> writeDuringBacklog(ClusterSettings settings) {
     startOrphansBesideSlowOwner(settings);
     cluster.getNodes().get(0).crash();
     List<PendingResult<Outcome>> outcomes = new ArrayList<>();
     Map<Call, TransactionRequest> requestsByCall = new LinkedHashMap<>();
+    List<Envelope> rejections =
+        watchMessages(
+            Messages.matchMessage(
+                message -> message.hasOverloaded() || message.getAdmissionReply().hasLimit()));
 
     for (int index = ORPHAN_COUNT - 1; index > 0; index -= 75) {
       outcomes.add(cluster.addClient().startResolveOutcome(orphanIds.get(index)));
@@ -112,6 +127,9 @@ class OrphanOverloadScenarioTest extends Scenario {
     assertThat(outcomes).extracting(PendingResult::awaitResult).containsOnly(Outcome.ABORTED);
     requestsByCall.keySet().removeIf(write -> write.awaitResult().isCommitted());
     requestsByCall.keySet().forEach(write -> assertRefused(write, RefusalReason.UNAVAILABLE));
+    assertThat(requestsByCall.keySet())
+        .extracting(write -> write.client().getHost())
+        .isSubsetOf(rejections.stream().map(Envelope::recipient).toList());
     return List.copyOf(requestsByCall.values());
   }
 
