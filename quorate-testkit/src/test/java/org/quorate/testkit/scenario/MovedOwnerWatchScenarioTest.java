@@ -1,19 +1,16 @@
 package org.quorate.testkit.scenario;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.quorate.testing.KnownBugError;
 
 /** An idle client's watch after a long outage of its shard. */
 class MovedOwnerWatchScenarioTest extends Scenario {
   @Test
-  @ExpectedToFail(value = "watch-misses-owner-at-new-address", withExceptions = KnownBugError.class)
   void watchFindsOwnerThatReturnsAtNewAddress() {
     startCluster(3);
     List<String> values = new ArrayList<>();
@@ -30,9 +27,7 @@ class MovedOwnerWatchScenarioTest extends Scenario {
 
     writeRecords(Map.of(KEY, "9"));
     runSeconds(20);
-    boolean isLate = !values.contains("9");
 
-    cluster.waitUntil(() -> values.contains("9"), Duration.ofHours(1));
-    KnownBugError.throwIf(isLate);
+    assertThat(values).contains("9");
   }
 }

@@ -30,6 +30,7 @@ import org.quorate.protocol.transaction.read.OrderedRead;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.WatchReply;
 import org.quorate.protocol.wire.WatchRequest;
 
@@ -235,13 +236,16 @@ public final class KeyWatch {
 
   /** One owner decides nothing: a reply that contradicts the state makes the watch ask a quorum. */
   private void handleRenewalReply(Peer owner, @Nullable Message reply) {
+    boolean hasNewRoute = false;
     if (reply != null) {
-      reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
+      for (Route route : reply.getRouteUpdate().getRoutesList()) {
+        hasNewRoute |= context.routes().addRoute(route);
+      }
       handleNotice(owner, reply);
     }
     boolean contradictsState =
         state == WatchState.DISCONNECTED
-            ? reply != null && reachableOwners.add(owner)
+            ? reply != null && (reachableOwners.add(owner) || hasNewRoute)
             : reply == null
                 || !reply.hasWatchReply()
                 || Iterables.any(

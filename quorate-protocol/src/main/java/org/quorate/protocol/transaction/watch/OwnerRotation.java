@@ -21,25 +21,37 @@ final class OwnerRotation {
   private static final int OWNERS_PER_RENEWAL = 2;
 
   private final RouteCache routes;
-  private int offset;
+  private int renewalCount;
 
   OwnerRotation(RouteCache routes) {
     this.routes = routes;
   }
 
-  /** Returns the next owners of {@code keys} that are not {@code excluded}, with their keys. */
-  Map<Peer, List<ByteString>> selectOwners(Set<ByteString> keys, Set<Peer> excluded) {
+  /**
+   * Returns the next owners of {@code keys}, with their keys. Only one owner of each key is among
+   * {@code reachable}; it knows the new route if another has returned at a new address.
+   */
+  Map<Peer, List<ByteString>> selectOwners(Set<ByteString> keys, Set<Peer> reachable) {
     Map<Peer, List<ByteString>> keysByOwner = new LinkedHashMap<>();
     for (ByteString key : keys) {
       List<Peer> owners = new ArrayList<>(routes.findOwners(key));
-      owners.removeAll(excluded);
-      Collections.rotate(owners, -offset);
-      for (Peer owner : Iterables.limit(owners, OWNERS_PER_RENEWAL)) {
+      List<Peer> answering = new ArrayList<>(Collections2.filter(owners, reachable::contains));
+      owners.removeAll(reachable);
+      int answeringCount = Math.min(answering.size(), 1);
+      for (Peer owner :
+          Iterables.concat(
+              selectNext(owners, OWNERS_PER_RENEWAL - answeringCount),
+              selectNext(answering, answeringCount))) {
         keysByOwner.computeIfAbsent(owner, unused -> new ArrayList<>()).add(key);
       }
     }
-    offset += OWNERS_PER_RENEWAL;
+    renewalCount++;
     return keysByOwner;
+  }
+
+  private Iterable<Peer> selectNext(List<Peer> owners, int count) {
+    Collections.rotate(owners, -renewalCount * count);
+    return Iterables.limit(owners, count);
   }
 
   /** Returns whether {@code peers} contains a quorum of the owners of each of {@code keys}. */
