@@ -28,8 +28,8 @@ final class ChangeService {
   /** A page with more leaves is background work. */
   private static final int MAX_IMMEDIATE_LEAF_COUNT = 16;
 
-  /** The consecutive pages of one range have the same end. */
-  private record ScanId(Peer sender, long end) {}
+  /** The consecutive pages of one range have the same end, and concurrent ones another index. */
+  private record ScanId(Peer sender, int readIndex, long end) {}
 
   private final OwnerContext context;
   private final BackgroundBudget budget;
@@ -69,7 +69,7 @@ final class ChangeService {
     Runnable preload =
         () ->
             scheduleAnswer(
-                new ScanId(sender, request.getEnd()),
+                new ScanId(sender, request.getReadIndex(), request.getEnd()),
                 new ChangeScan(context.rows(), request, replica.getShard()),
                 () -> answerRequest(sender, message, markTimestamp));
     if (context.readMarks().isDurable(markTimestamp)) {

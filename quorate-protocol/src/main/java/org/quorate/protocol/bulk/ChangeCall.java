@@ -128,6 +128,11 @@ final class ChangeCall extends QuorumCall<ChangeReply> {
   }
 
   @Override
+  protected long computeRetransmitMillis() {
+    return Math.min(super.computeRetransmitMillis(), getMillisUntilStall());
+  }
+
+  @Override
   protected void handleTimeout() {
     if (isStalled()) {
       close();

@@ -51,6 +51,7 @@ public final class ChangePageRead {
   private final List<ChangeCall> calls = new ArrayList<>();
   private Timer deadline = Timer.NONE;
   private int endedCallCount;
+  private int readIndex;
 
   /** Creates a read whose {@code callback} gets the page, or null if no node answers. */
   public ChangePageRead(
@@ -123,9 +124,12 @@ public final class ChangePageRead {
   }
 
   private void startCalls() {
+    readIndex = session.getChangeReadIndexes().nextClearBit(0);
+    session.getChangeReadIndexes().set(readIndex);
     List<ChangeRequest.Builder> requests = planRequests();
     for (ChangeRequest.Builder request : requests) {
       request
+          .setReadIndex(readIndex)
           .setPrefix(ByteString.copyFromUtf8(ranges.getPrefix()))
           .setMarkTimestamp(context.clock().getTimestamp() - ChangeLimits.MARK_AGE_MICROS)
           .setMaxBytes(
@@ -145,6 +149,7 @@ public final class ChangePageRead {
 
   private void finishPage() {
     deadline.cancel();
+    session.getChangeReadIndexes().clear(readIndex);
     Set<ChangeEvent> events = new LinkedHashSet<>();
     List<QuorumOrigin> resetOrigins = new ArrayList<>();
     for (ChangeCall call : calls) {

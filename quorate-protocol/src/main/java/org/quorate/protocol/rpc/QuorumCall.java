@@ -250,6 +250,11 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     return isStalled;
   }
 
+  /** Returns the time after which the call is stalled, unless it makes progress. */
+  protected final long getMillisUntilStall() {
+    return Math.max(progressMillis + STALL_MILLIS + 1 - context.getMonotonicMillis(), 0);
+  }
+
   /**
    * Returns whether the network time was set back during this call by so much that owners may
    * ignore the timestamps in its requests.

@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class ClientSession implements MessageHandler {
   private final BootstrapResolver resolver;
   private final RouteListing listing;
   private final Coordinator coordinator;
+  private final BitSet changeReadIndexes = new BitSet();
 
   /** Creates a session of a network that has no invite, such as a simulated one. */
   public ClientSession(Environment environment, List<Peer> bootstrapPeers) {
@@ -62,6 +64,11 @@ public final class ClientSession implements MessageHandler {
 
   public BootstrapPeers getBootstrapPeers() {
     return bootstrapPeers;
+  }
+
+  /** Returns the indexes that the running reads of the change feed have taken. */
+  public BitSet getChangeReadIndexes() {
+    return changeReadIndexes;
   }
 
   public RouteCache getRouteCache() {

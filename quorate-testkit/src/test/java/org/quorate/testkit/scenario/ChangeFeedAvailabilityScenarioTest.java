@@ -9,21 +9,16 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ChangeEvent;
 import org.quorate.api.ChangePage;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.Record;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** The change feed reports only a lost shard as unavailable, and within the documented delay. */
 class ChangeFeedAvailabilityScenarioTest extends Scenario {
   @Test
-  @ExpectedToFail(
-      value = "concurrent-polls-report-healthy-shard-unavailable",
-      withExceptions = KnownBugError.class)
   void concurrentPollsOfOneClientFindShardAvailable() {
     startCluster(3);
     installRecords(
@@ -43,12 +38,10 @@ class ChangeFeedAvailabilityScenarioTest extends Scenario {
     List<PendingResult<Optional<ChangePage>>> polls =
         Stream.generate(() -> consumer.startChangeRead(null, "")).limit(64).toList();
 
-    KnownBugError.throwIf(
-        polls.stream().anyMatch(ChangeFeedAvailabilityScenarioTest::reportsUnavailableShard));
+    assertThat(polls).noneMatch(ChangeFeedAvailabilityScenarioTest::reportsUnavailableShard);
   }
 
   @Test
-  @ExpectedToFail(value = "lost-shard-exceeds-feed-delay", withExceptions = KnownBugError.class)
   void lostShardDelaysPageByAtMostEightSeconds() {
     startCluster(3);
     List<SimulatedClient> consumers = addClients(10);
@@ -58,11 +51,8 @@ class ChangeFeedAvailabilityScenarioTest extends Scenario {
     List<PendingResult<Optional<ChangePage>>> polls =
         consumers.stream().map(consumer -> consumer.startChangeRead(null, "")).toList();
     cluster.runFor(Duration.ofMillis(8_200));
-    boolean isLate = !polls.stream().allMatch(PendingResult::isDone);
-    runSeconds(2);
 
     assertThat(polls).allMatch(poll -> poll.isDone() && reportsUnavailableShard(poll));
-    KnownBugError.throwIf(isLate);
   }
 
   private static boolean reportsUnavailableShard(PendingResult<Optional<ChangePage>> poll) {
