@@ -44,9 +44,10 @@ The other cases are trade-offs: the floor that one execution needs lowers versio
 3. **A clock that is set back to just after a revival.** Stores of a revival at T are revived at T + 20 s, and an older backup at T + 40 s, so F must stay below that clock.
    Or one record has had 40 million commits that the stores lack, and the clock is set back to T + 20 s, so F must exceed it. The gap served the second. The first, with correct clocks, is served now.
 4. **A high version.** A record keeps its distance d from the floor, so it leads the clock for d µs after a revival: 1 s for a million commits, a year for an import from a revived network.
-   A revival within that time adds the gap. A backup without that record is case 2. Keeping the shard closed for d µs would cover it, but an imported d has no useful bound.
+   The shard now stays closed for that time if it is at most 50 s (`restoreOfOlderBackupRaisesVersionOfRecordWithManyCommits`). A longer wait would be a certain outage against a second loss within it,
+   and an imported d has no useful bound. Beyond 50 million, a revival within d µs adds the gap, and a backup without that record is case 2.
    Giving every record the version floor + 1 would too, but `import --overwrite-older` could then not tell which set-aside records are newer, and those are the only copy of the lost commits.
 
 `secondRestoreOnSlowClockRaisesVersions` is the expected failure.
 
-**Open conditions.** A revival uses the clock to choose versions above the lost ones. Versions can fall if the clocks of both the new owner and the operator are wrong at one of two revivals. They can also fall if they were ahead of the clock, which happens after an import of such versions, or after a revival of records with very high versions (1 s for each million).
+**Open conditions.** A revival uses the clock to choose versions above the lost ones. Versions can fall if the clocks of both the new owner and the operator are wrong at one of two revivals. They can also fall if they were ahead of the clock, which happens after an import of such versions, or after a revival of records with over 50 million commits (for 1 s for each million).

@@ -1,4 +1,4 @@
-# A restored store made a revival trust a minority's accept (fixed)
+# A restored store made a revival trust a minority's accept (narrowed)
 
 Found by an independent, model-run test of [the fix](../revived-accepts.md) of `refused-id-commits-after-revival`.
 
@@ -14,7 +14,11 @@ Counting only stores that are no copies was rejected: `--keep-invites` marks eve
 or if a handoff or a recovery had begun to replace its accepts. An abort that is only accepted always expires, so its register needs no set.
 With a set there too, more writes were refused in `resolvesIdsAndWritesLockedRecordsDuringBacklog`; one seed was run, so that may be chance.
 
-**What remains.** An accept of an earlier release has no such set, and a merged majority still adopts it unless a record owner has the `ABANDON` cached.
-So does a backup with a quorum of accepts that a break or a renunciation has overturned since.
+**Accepts of earlier releases** had no such set, and were adopted. A node now adds itself to each one when it starts. Distrusting them all would expire a reported commit
+when a stopped network is upgraded and moved.
 
-**Test.** `RevivedAcceptScenarioTest#expiresAbortedIdBesideStoresFromEarlierBackup`.
+**What remains.** This release overturns no accept. An earlier one did, by a break or a renunciation, so its backup can have a quorum of accepts for an ID that was then aborted.
+The stores of a moved network can have the same accepts for a reported commit. Trusting them only if each carried write is also at a quorum of the stores is untried.
+
+**Tests.** `RevivedAcceptScenarioTest#expiresAbortedIdBesideStoresFromEarlierBackup` and `#keepsUnannouncedCommitAcrossMoveOfAllStores`.
+`#expiresIdThatBreakHasAbortedAfterBackupOfAllAccepts` is expected to fail.

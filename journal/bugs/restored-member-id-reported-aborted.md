@@ -18,6 +18,8 @@ The first attempt stopped only the administrator. Its abandoned attempt started 
 **Cost.** A member's ID from between the start of the adopted nodes and the resumption is expired too. Until the import, an administrator's resolution of a member's ID from after the export is unknown.
 After an import, an administrator sees the members' earlier aborts as expired.
 
-**Left.** Between such an abort and the import, the administrator is told aborted. The network has no write of the ID then, and gets the same request as for an unused ID of its own member, which it must abort.
+**Left.** Between such an abort and the import, the administrator is told aborted. The network has no write of the ID then, and gets the same request as for an unused ID of its own member, which it must abort:
+promise 4 requires "committed or aborted" for that ID. A request with the member's subject would tell them apart, but an administrator has only the ID.
+`ForeignIdScenarioTest#administratorAbortsNoMemberIdThatOriginalNetworkCreatedAfterAdoption` is expected to fail.
 
 **Tests.** `ForeignIdScenarioTest#nobodyAbortsMemberIdFromBeforeAdoption` and `abortOfUnverifiedMemberIdIsExpiredOnceImportMayHaveItsWrites`, and `RestoreTest#closedNetworkAbortsNoIdOfMember`.

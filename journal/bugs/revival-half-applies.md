@@ -23,6 +23,15 @@ it holds a commit. The shard therefore waits until an operator, who has been sho
 [takes the writes in flight](../revival-settlement.md) before it opens, and the command lists commits whatever the age of their ID. Owners that return set their records aside, so the missing
 writes of both cases can be read and imported. A [lock break](../lost-breaks.md) now survives with any change that follows it.
 
+An ID whose first write is lost is [expired](announced-commit-revived-without-writes.md).
+
+Two leads of a design review concerned proposals of earlier releases, which carry their writes. One shard's `COMMIT` ended the delivery to all others, so a revived shard never got
+its write; that is fixed (`RevivedWriteScenarioTest#deliveryContinuesAfterOtherShardHasReportedCommit`). By reading, a second revival refuses a member's carried receipt. That ID is then
+expired, which is true, so the rule stays.
+
+**A case with a fix left to try.** No survivor of the decision shard has the proposal or the outcome, one record's shard has applied the commit, and another has only the write lock.
+The closed shard abandons the attempt, although that record names it. Nobody knows the attempt's keys, so the command would have to search all shards for it before the closed shard answers. It is listed.
+
 **Tests.** `RevivalScenarioTest.revivalKeepsTransferWhole` and
 `majorityThatIsCutOffDoesNotCommitBesideRevivedShard`, both expected to fail.
 

@@ -1,11 +1,14 @@
-# A revival can trust a lock break that a fork has chosen
+# A revival can trust a lock break that a fork has chosen (narrowed)
 
-**Open.** Found by a model-run reading of the docs and the journal.
+Found by a model-run reading of the docs and the journal.
 
-**How it showed.** It has not been run. A revival that runs before a fork is known can abandon an undelivered commit of the chosen chain.
+**How it showed.** In the simulator, a client sends a change that [lists a break](../lost-breaks.md) which the chosen chain never made, as a client of a fork would. The majority is then lost.
+The closed shard restored the break, which ended the write lock of a committed attempt. The survivors had that write, and the revival dropped it.
 
-**Cause.** A closed shard relies on the [lock breaks that a change lists](../lost-breaks.md), and such a list may come from a fork.
+**Cause.** A closed shard relies on such lists, and they name no chain.
 
-**Fix to try.** Name the chain in each listed break.
+**Fix.** A restored break ends no lock that has a change. It only refuses the delivery of that write, which no proposal of this release needs.
 
-**Test.** None. No scenario yet combines a fork, a lock break and a revival.
+**What remains.** A `COMMIT` of an earlier release that carries the write, and is still undelivered, is abandoned. Naming the chain in each listed break is untried.
+
+**Tests.** `RevivedWriteScenarioTest#breakThatForkHasListedEndsNoWriteLock`. `#breakThatForkHasListedAbandonsNoCommitOfEarlierRelease` is expected to fail. Both forge the list, and run no fork.

@@ -344,6 +344,11 @@ public final class RecordLock {
     return wire.getChange();
   }
 
+  /** Returns whether a reported break excludes a write that expects {@code version}. */
+  public boolean isReportedBrokenAt(long version) {
+    return wire.hasReportedBreak() && version >= wire.getReportedBreak().getVersion();
+  }
+
   /** Returns the breaks that the change lists, and a reported one of this lock. */
   public List<BrokenLock> listKnownBreaks() {
     return BrokenLocks.mergeLists(

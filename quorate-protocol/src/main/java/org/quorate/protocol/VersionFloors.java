@@ -73,6 +73,11 @@ public final class VersionFloors {
     return elapsedMicros - elapsedMicros % ALIGNMENT;
   }
 
+  /** Returns the time from {@code timestamp} until the clock gives a floor near {@code version}. */
+  public static long computeLeadMillis(long version, long timestamp) {
+    return Math.max(0, version - Math.max(0, timestamp - ORIGIN_TIMESTAMP)) / 1_000;
+  }
+
   /** Gives {@code route} the higher {@code floor}, and lists the present one as earlier. */
   public static void replaceFloor(Route.Builder route, long floor) {
     if (route.getVersionFloor() > 0) {

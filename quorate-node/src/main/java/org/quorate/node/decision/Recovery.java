@@ -103,7 +103,7 @@ final class Recovery {
       checkLostCommit(
           adopted.getAcceptedEpoch() < promises.get(0).getMinorityRevivalEpoch()
               || !Records.commitsTransaction(adopted.getAccepted())
-              || (adopted.hasAcceptors() && !Acceptors.isQuorum(adopted.getAcceptors())));
+              || !Acceptors.isQuorum(adopted.getAcceptors()));
     } else {
       deliverAndPropose();
     }

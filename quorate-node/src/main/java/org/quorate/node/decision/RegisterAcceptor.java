@@ -109,15 +109,29 @@ public final class RegisterAcceptor {
     return reply.setRegister(next).build();
   }
 
-  /** Gives the accepts in a store of 0.1.0, which have no epoch, the latest that they can have. */
+  /**
+   * Gives the accepts in a store of 0.1.0, which have no epoch, the latest that they can have. An
+   * accept of an earlier release also gets this owner as its acceptor, unless this owner has made
+   * an empty promise or has no activated role.
+   */
   public void migrateRegisters(LiveRow row) {
     Replica replica = context.replicas().findLatestReplica(row.getPosition());
     for (Register register : ImmutableList.copyOf(row.getRegisters())) {
-      if (replica != null && register.hasAccepted() && register.getAcceptedEpoch() == 0) {
-        context
-            .rows()
-            .putRegister(
-                row, register.toBuilder().setAcceptedEpoch(replica.getId().getEpoch()).build());
+      if (replica == null || !register.hasAccepted()) {
+        continue;
+      }
+      Register.Builder next = register.toBuilder();
+      if (register.getAcceptedEpoch() == 0) {
+        next.setAcceptedEpoch(replica.getId().getEpoch());
+      }
+      if (!register.hasAcceptors()
+          && Records.commitsTransaction(register.getAccepted())
+          && replica.getStored().getActivated()
+          && register.getEmptyEpoch() == 0) {
+        next.setAcceptors(Acceptors.createSet(replica.getVoter()));
+      }
+      if (!next.build().equals(register)) {
+        context.rows().putRegister(row, next.build());
       }
     }
   }

@@ -2,13 +2,17 @@ package org.quorate.node.decision;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
@@ -100,6 +104,9 @@ final class WriteDelivery {
     private final Map<ByteString, KeyChange> changes;
     private final long shard;
 
+    /** The keys of which an owner has answered with the chosen COMMIT. */
+    private final Set<ByteString> committedKeys = new HashSet<>();
+
     WritePush(Map<ByteString, KeyChange> changes, long shard) {
       super(
           WriteDelivery.this.context,
@@ -150,12 +157,28 @@ final class WriteDelivery {
           return;
         }
       }
-      if (reply.getOutcomeReply().hasDecision()) {
+      if (Records.isCommit(reply.getOutcomeReply().getDecision())) {
+        // A revival may have lost the write of another shard since that COMMIT was chosen.
+        for (Target<Vote> target : getTargets()) {
+          if (Iterables.any(
+              target.getOwners(), owner -> owner.publicKey().equals(sender.publicKey()))) {
+            committedKeys.add(target.getKey());
+          }
+        }
+      } else if (reply.getOutcomeReply().hasDecision()) {
         // An owner's ABANDON may come from a fork, or from a member, so the register decides.
         finishDelivery(/* isDelivered= */ true);
-      } else if (isComplete()) {
+        return;
+      }
+      if (Iterables.all(getTargets(), this::isDelivered)) {
         finishJob(shard);
       }
+    }
+
+    private boolean isDelivered(Target<Vote> target) {
+      KeyChange write = requireNonNull(changes.get(target.getKey()));
+      return committedKeys.contains(target.getKey())
+          || target.getTally().hasQuorum(vote -> isFinal(vote, write));
     }
   }
 }

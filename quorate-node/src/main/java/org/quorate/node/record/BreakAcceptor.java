@@ -101,7 +101,8 @@ final class BreakAcceptor {
   /**
    * Gives a closed revived shard the registers of the breaks that the record or a lock of {@code
    * row} lists. Any other shard has its registers at a quorum, and does not rely on a client's
-   * list.
+   * list. A lock with a change only notes its break, because that list may be a fork's, and a
+   * register would end the lock of a COMMIT.
    */
   void restoreLostBreaks(Replica replica, LiveRow row) {
     if (!replica.getConfiguration().hasPendingRevival() || Keys.isReceiptKey(row.getKey())) {
@@ -110,7 +111,10 @@ final class BreakAcceptor {
     List<BrokenLock> listed = new ArrayList<>(row.getRecord().getBrokenLocksList());
     row.getLocks().forEach(lock -> listed.addAll(lock.listKnownBreaks()));
     for (BrokenLock lock : listed) {
-      if (!row.getBreakRegister(lock.getAttemptId()).getLockBreak().getChosen()) {
+      RecordLock held = row.getLock(lock.getAttemptId());
+      if (held != null && held.hasChange()) {
+        context.rows().getLockTable().addReportedBreak(row, lock);
+      } else if (!row.getBreakRegister(lock.getAttemptId()).getLockBreak().getChosen()) {
         context.peer().countEvent("lost_breaks_restored");
         context.rows().putRegister(row, BrokenLocks.toRegister(lock));
       }

@@ -252,7 +252,10 @@ final class LockVoter {
     }
     Register breakRegister = row.getBreakRegister(request.getAttemptId());
     boolean isRevived = replica.getConfiguration().hasPendingRevival();
-    if (LockBreaks.isBrokenAt(breakRegister, entry.getChange().getReplace().getExpectedVersion())
+    long expectedVersion = entry.getChange().getReplace().getExpectedVersion();
+    RecordLock stored = row.getLock(request.getAttemptId());
+    if (LockBreaks.isBrokenAt(breakRegister, expectedVersion)
+        || (isRevived && stored != null && stored.isReportedBrokenAt(expectedVersion))
         || (isRevived && hasRivalVersion(row.getRecord(), request.getAttemptId(), entry))) {
       return Vote.Kind.BROKEN;
     }

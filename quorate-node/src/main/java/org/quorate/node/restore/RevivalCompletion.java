@@ -2,6 +2,7 @@ package org.quorate.node.restore;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
@@ -25,12 +26,15 @@ import org.quorate.protocol.wire.Route;
  * takes the lost chain's writes
  *   |  FINISH
  * has the new floor, and takes no write
- *   |  FINISH: raise the versions of all records
+ *   |  FINISH: raise the versions of all records, and wait until the clock has passed them
  *   |  FINISH
  * open
  * </pre>
  */
 public final class RevivalCompletion {
+  /** Below the command's timeout for a step without progress. It covers 50 million commits. */
+  private static final long MAX_CLOCK_WAIT_MILLIS = 50_000;
+
   private final ShardContext context;
 
   /** The active replicas that have started to raise their versions, and whether that has ended. */
@@ -93,14 +97,36 @@ public final class RevivalCompletion {
         || isRaisedByReplica.getOrDefault(replica, false)) {
       replica.getHandoff().requestRevivalStep();
     } else if (isRaisedByReplica.putIfAbsent(replica, false) == null) {
-      new RecordScan(
-              context,
-              replica.getShard(),
-              record -> raiseRecord(replica, record),
-              () -> isRaisedByReplica.replace(replica, true))
-          .start();
+      raiseRecords(replica);
     }
     return Result.PENDING;
+  }
+
+  /** The floor of a restored backup is the clock, so no client may see a version ahead of it. */
+  private void raiseRecords(Replica replica) {
+    LongAccumulator highestVersion = new LongAccumulator(Math::max, 0);
+    new RecordScan(
+            context,
+            replica.getShard(),
+            record -> {
+              long version =
+                  VersionFloors.raiseVersion(record.getVersion(), replica.getRoute().wire());
+              raiseRecord(replica, record.toBuilder().setVersion(version).build());
+              if (computeLeadMillis(version) <= MAX_CLOCK_WAIT_MILLIS) {
+                highestVersion.accumulate(version);
+              }
+            },
+            () ->
+                context
+                    .peer()
+                    .schedule(
+                        Math.min(computeLeadMillis(highestVersion.get()), MAX_CLOCK_WAIT_MILLIS),
+                        () -> isRaisedByReplica.replace(replica, true)))
+        .start();
+  }
+
+  private long computeLeadMillis(long version) {
+    return VersionFloors.computeLeadMillis(version, context.peer().clock().getTimestamp());
   }
 
   private void handleReplicaChange(Replica replica) {
@@ -127,11 +153,10 @@ public final class RevivalCompletion {
     }
   }
 
-  private void raiseRecord(Replica replica, Record record) {
+  private void raiseRecord(Replica replica, Record raised) {
     if (replica.isActive()) {
       raisedRecordCount++;
-      long version = VersionFloors.raiseVersion(record.getVersion(), replica.getRoute().wire());
-      context.rows().mergeRecord(record.toBuilder().setVersion(version).build());
+      context.rows().mergeRecord(raised);
     }
   }
 }

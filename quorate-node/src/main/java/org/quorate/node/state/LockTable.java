@@ -170,11 +170,14 @@ public final class LockTable {
 
   /** Notes each break that {@code change} lists in its lock, if this owner still has that. */
   public void addReportedBreaks(LiveRow row, Change change) {
-    for (BrokenLock reported : change.getBrokenLocksList()) {
-      RecordLock lock = row.getLock(reported.getAttemptId());
-      if (lock != null) {
-        updateLock(row, lock.addReportedBreak(reported));
-      }
+    change.getBrokenLocksList().forEach(reported -> addReportedBreak(row, reported));
+  }
+
+  /** Does the same for one break. */
+  public void addReportedBreak(LiveRow row, BrokenLock reported) {
+    RecordLock lock = row.getLock(reported.getAttemptId());
+    if (lock != null) {
+      updateLock(row, lock.addReportedBreak(reported));
     }
   }
 

@@ -252,6 +252,26 @@ final class ForeignIdScenarioTest extends ShardedScenario {
     }
   }
 
+  /** The owners get the same request for an unused ID of a member of this generation. */
+  @Test
+  @ExpectedToFail(
+      value = "restored-member-id-reported-aborted",
+      withExceptions = KnownBugError.class)
+  void administratorAbortsNoMemberIdThatOriginalNetworkCreatedAfterAdoption() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    adoptNetwork(new IdScope("", 8, List.of()));
+    TransactionId id =
+        new TransactionId(
+            TransactionIdTag.createPortableTag("")
+                .restrictTo(ImportExpiryScenarioTest.createPrincipal("read,write:"))
+                .drawUuid(addClient().createTransactionId().getCreationMillis(), random));
+
+    Outcome outcome = resolveOutcome(id);
+
+    KnownBugError.throwIf(outcome == Outcome.ABORTED);
+    assertThat(outcome).isEqualTo(Outcome.EXPIRED);
+  }
+
   /** The client has the tags of generation 0, so only the owners can stop its IDs. */
   @ParameterizedTest
   @ValueSource(strings = {"", "read,write:", "append:"})

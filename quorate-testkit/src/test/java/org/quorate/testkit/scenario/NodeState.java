@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.KeyLayout;
@@ -72,13 +73,28 @@ final class NodeState {
 
   /** Stops {@code node} with its registers as an earlier release stores them. */
   static void stopWithoutAcceptors(SimulatedNode node) {
+    stopWithEditedAccepts(node, Register.Builder::clearAcceptors);
+  }
+
+  /** Stops {@code node} with registers that name every owner as an acceptor. */
+  static void stopWithQuorumOfAcceptors(SimulatedNode node) {
+    stopWithEditedAccepts(
+        node,
+        register ->
+            register.setAcceptors(
+                register.getAcceptors().toBuilder()
+                    .setOwnerBits((1 << register.getAcceptors().getOwnerCount()) - 1)));
+  }
+
+  private static void stopWithEditedAccepts(
+      SimulatedNode node, UnaryOperator<Register.Builder> editor) {
     NodeStore store = new NodeStore(node.getStorage(), () -> 0);
     for (Row row : store.loadTable(NodeStore.Table.REGISTERS, Row.parser())) {
       Register register = row.getRegisters(0);
       if (register.hasAcceptors()) {
         store.putMessage(
             NodeStore.Table.REGISTERS.createKey(register.getAttemptId(), row.getRecord().getKey()),
-            row.toBuilder().setRegisters(0, register.toBuilder().clearAcceptors()).build());
+            row.toBuilder().setRegisters(0, editor.apply(register.toBuilder())).build());
       }
     }
     store.sync(() -> {});

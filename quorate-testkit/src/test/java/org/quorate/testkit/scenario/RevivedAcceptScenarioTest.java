@@ -6,6 +6,7 @@ import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -21,6 +24,7 @@ import org.quorate.client.revival.InDoubtList;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -82,14 +86,18 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
   }
 
   /** The restored stores have forgotten their votes for the abort. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void expiresAbortedIdBesideStoresFromEarlierBackup(int restoredCount) {
+  @CartesianTest
+  void expiresAbortedIdBesideStoresFromEarlierBackup(
+      @CartesianTest.Values(ints = {1, 2}) int restoredCount,
+      @CartesianTest.Values(booleans = {false, true}) boolean isEarlierRelease) {
     startCluster(3, createSettings().withoutInvariantChecks());
     List<SimulatedNode> others = List.of(nodeA, nodeB);
     var disks = others.stream().map(SimulatedNode::captureDisk).toList();
     SimulatedClient client = addClient();
     Call call = startMinorityAccept(client, client.createTransactionId(), List.of(nodeC), others);
+    if (isEarlierRelease) {
+      NodeState.stopWithoutAcceptors(nodeC);
+    }
     nodeC.restoreFiles(nodeC.captureDisk());
     removeNetworkFaults();
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
@@ -109,7 +117,36 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
   }
 
-  /** The restored stores are a majority, and an earlier release has stored the accept. */
+  /** Every store is from before the break that has overturned an earlier release's COMMIT. */
+  @Test
+  @ExpectedToFail(value = "restored-copy-revives-refused-id", withExceptions = KnownBugError.class)
+  void expiresIdThatBreakHasAbortedAfterBackupOfAllAccepts() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    MessageRule writes = dropMessages(Messages.CHANGE.or(Messages.PROBE));
+    CarriedProposal.replaceNextProposal(cluster);
+    Call call = startCommit(createBlindPut("7"));
+    waitUntil(() -> cluster.getNodes().stream().allMatch(node -> hasOnlyAccepted(node, call.id())));
+    call.client().crash();
+    cluster.runFor(Duration.ofMillis(100));
+    var disks = cluster.getNodes().stream().map(SimulatedNode::captureDisk).toList();
+    awaitLocks(KEY, 0, nodeA, nodeB, nodeC);
+    writes.remove();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    for (int index = 0; index < disks.size(); index++) {
+      cluster.getNodes().get(index).restoreFiles(disks.get(index));
+    }
+    runSeconds(1);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(30);
+
+    recoverShards();
+
+    Outcome outcome = resolveOutcome(call.id());
+    KnownBugError.throwIf(outcome == Outcome.COMMITTED);
+    assertThat(outcome).isEqualTo(Outcome.EXPIRED);
+  }
+
+  /** The restored stores are a majority, and name a quorum of acceptors. */
   @Test
   void expiresIdThatWasAbandonedAfterBackup() {
     startShardedCluster(createSettings().withoutInvariantChecks());
@@ -118,7 +155,7 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     Call call = abandonBesideAcceptors(decisionOwners.subList(0, 1), others);
     others.forEach(SimulatedNode::crash);
     decisionOwners.get(0).start();
-    NodeState.stopWithoutAcceptors(decisionOwners.get(0));
+    NodeState.stopWithQuorumOfAcceptors(decisionOwners.get(0));
     decisionOwners.get(0).restoreFiles(decisionOwners.get(0).captureDisk());
     for (int index = 0; index < 3; index++) {
       others.get(index).restoreFiles(disks.get(index));
@@ -179,14 +216,18 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
         .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
   }
 
-  @Test
-  void keepsUnannouncedCommitAcrossMoveOfAllStores() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsUnannouncedCommitAcrossMoveOfAllStores(boolean isEarlierRelease) {
     startCluster(3);
     dropMessages(Messages.ANNOUNCEMENT.or(Messages.RECOVERY));
     Call call = startCommit(createBlindPut("7"));
     assertCommitted(call);
     call.client().crash();
     assertThat(cluster.getNodes()).noneMatch(node -> getStoredRecord(node, KEY).getVersion() > 1);
+    if (isEarlierRelease) {
+      cluster.getNodes().forEach(NodeState::stopWithoutAcceptors);
+    }
     cluster.getNodes().forEach(node -> node.restoreFiles(node.captureDisk()));
     runSeconds(1);
     removeNetworkFaults();

@@ -179,7 +179,24 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
   /** Before 0.3.0, the decisions of a transaction's commit and of its abort were the same. */
   @Test
   void expiresIdWhoseStoredDecisionHasNoReceipt() {
-    startWithFilters(Evidence.CHOSEN, Evidence.NONE, /* isMember= */ false);
+    commitWithDecisionOfEarlierRelease(Evidence.NONE);
+
+    reviveFrom(Evidence.CHOSEN, Evidence.NONE);
+
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+  }
+
+  @Test
+  void restoresReceiptOfProposalBesideDecisionThatHasNone() {
+    commitWithDecisionOfEarlierRelease(Evidence.ACCEPTED);
+
+    Record lost = reviveFrom(Evidence.CHOSEN, Evidence.ACCEPTED);
+
+    assertThat(getStoredRecord(cluster.getOwners(KEY).get(0), getReceiptKey(id))).isEqualTo(lost);
+  }
+
+  private void commitWithDecisionOfEarlierRelease(Evidence second) {
+    startWithFilters(Evidence.CHOSEN, second, /* isMember= */ false);
     assertCommitted(startCommit(client, id, createBlindPut("new")));
     waitUntil(() -> findEvidence(nodeA) == Evidence.CHOSEN);
     ByteString key = getReceiptKey(id);
@@ -193,10 +210,6 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
     store.sync(() -> {});
     nodeA.rollBackDisk(nodeA.getStorage().captureSyncedImage());
     nodeA.start();
-
-    reviveFrom(Evidence.CHOSEN, Evidence.NONE);
-
-    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
   }
 
   private void startWithFilters(Evidence first, Evidence second, boolean isMember) {

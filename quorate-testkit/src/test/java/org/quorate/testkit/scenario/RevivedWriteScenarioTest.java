@@ -12,10 +12,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.revival.RevivalReport;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.BrokenLock;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.testing.KnownBugError;
+import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -71,6 +80,102 @@ class RevivedWriteScenarioTest extends ShardedScenario {
   @Test
   void lateWriteReplacesNoCommitThatAllOwnersHave() {
     assertLateWriteReplacesNoCommit(/* laggingOwnerCount= */ 0);
+  }
+
+  /** The announcement has reached one shard's owners, and no decision owner that is left. */
+  @Test
+  void deliveryContinuesAfterOtherShardHasReportedCommit() {
+    startWithTimestampOffset(Duration.ZERO);
+    MessageRule writes = dropMessages(CHANGE.and(matchRecipients(keyOwners)));
+    MessageRule deliveries = dropMessages(CHANGE.and(Messages.FROM_NODE));
+    CarriedProposal.replaceNextProposal(cluster);
+    SimulatedClient client = addClient();
+    TransactionRequest transfer =
+        TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build();
+    Call call = startCommit(client, createRemoteId(client), transfer);
+    RegisterRequest proposal = awaitMessage(Messages.BALLOT_ZERO).message().getRegisterRequest();
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    awaitLocks(otherKey, 1, otherOwners.toArray(SimulatedNode[]::new));
+    runSeconds(1);
+    client.crash();
+    sendToOwners(
+        otherOwners,
+        Message.newBuilder()
+            .setOutcomeAnnouncement(
+                Records.createOutcome(
+                    proposal.getTransactionId(),
+                    proposal.getAttemptId(),
+                    proposal.getProposal().getDecision())));
+    deliveries.remove();
+
+    reviveLostShard(writes);
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
+  }
+
+  /** The chosen chain has kept the lock, and has committed its write. */
+  @Test
+  void breakThatForkHasListedEndsNoWriteLock() {
+    assertThat(reviveBesideListedBreak(/* isCarried= */ false)).isEqualTo(Outcome.COMMITTED);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "7");
+  }
+
+  @Test
+  @ExpectedToFail(value = "revival-on-fork-abandons-commit", withExceptions = KnownBugError.class)
+  void breakThatForkHasListedAbandonsNoCommitOfEarlierRelease() {
+    Outcome outcome = reviveBesideListedBreak(/* isCarried= */ true);
+    KnownBugError.throwIf(outcome == Outcome.ABORTED);
+    assertThat(outcome).isEqualTo(Outcome.COMMITTED);
+  }
+
+  /** Returns the outcome of a put that has its write lock, and that a rival lists as broken. */
+  private Outcome reviveBesideListedBreak(boolean isCarried) {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    MessageRule outcomes =
+        dropMessages(
+            Messages.OUTCOME.or(CHANGE.and(Messages.FROM_NODE)).and(matchRecipients(keyOwners)));
+    if (isCarried) {
+      CarriedProposal.replaceNextProposal(cluster);
+    }
+    SimulatedClient client = addClient();
+    Call call = startCommit(client, createRemoteId(client), createBlindPut("7"));
+    Message write = awaitMessage(CHANGE.and(matchRecipients(keyOwners))).message();
+    runSeconds(1);
+    client.crash();
+    LockRequest request = write.getLockRequest();
+    LockRequest.Entry.Builder entry =
+        request.getEntries(0).toBuilder().setMode(LockRequest.Mode.VOTE);
+    entry.setChange(
+        entry.getChange().toBuilder()
+            .addBrokenLocks(
+                BrokenLock.newBuilder()
+                    .setTransactionId(request.getTransactionId())
+                    .setAttemptId(request.getAttemptId())
+                    .setVersion(1)));
+    sendToOwners(
+        keyOwners,
+        write.toBuilder()
+            .setLockRequest(request.toBuilder().setAttemptId(1).clearEntries().addEntries(entry)));
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    runSeconds(15);
+    PendingResult<RevivalReport> recovery = cluster.addClient().startRecovery();
+    waitUntil(() -> cluster.sumCounters().containsKey("shards_revived"));
+    runSeconds(1);
+    outcomes.remove();
+    assertThat(recovery.awaitResult().failures()).isEmpty();
+    return resolveOutcome(call.id());
+  }
+
+  private void sendToOwners(List<SimulatedNode> owners, Message.Builder message) {
+    SimulatedClient sender = cluster.addClient();
+    sender.execute(
+        () ->
+            owners.forEach(
+                owner ->
+                    sender.getSession().getContext().send(owner.getHost().getPeer(), message)));
+    runSeconds(1);
   }
 
   /** The survivors' record is from another branch than the lock, with a later timestamp. */

@@ -442,11 +442,10 @@ abstract class Scenario {
   }
 
   /**
-   * Like {@link #restoreMajority}, but adopts the accepts of A, which restarts with an earlier
-   * release's registers.
+   * Like {@link #restoreMajority}, but adopts the accepts of A, as if {@code backup} had them too.
    */
   final void replaceMajorityWithBackup(DiskImage backup) {
-    NodeState.stopWithoutAcceptors(nodeA);
+    NodeState.stopWithQuorumOfAcceptors(nodeA);
     restoreMajority(backup);
     nodeA.start();
   }

@@ -366,6 +366,20 @@ class VersionFloorScenarioTest extends MemberScenario {
     }
   }
 
+  /** Its distance from the floor puts such a record 40 s ahead of the clock. */
+  @Test
+  void restoreOfOlderBackupRaisesVersionOfRecordWithManyCommits() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    DiskImage backup = nodeA.captureDisk();
+    installRecords(
+        List.of(NodeState.getStoredRecord(nodeA, KEY).toBuilder().setVersion(45_000_000).build()));
+    nodeB.crash();
+    nodeC.crash();
+    long version = reviveFromBackup(nodeA.captureDisk());
+
+    assertThat(reviveFromBackup(backup)).isGreaterThan(version);
+  }
+
   /** The clock has passed the stored versions, but not the stored timestamp. */
   @Test
   void secondRevivalKeepsGapIfClockPrecedesCommit() {
