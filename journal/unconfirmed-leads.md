@@ -47,6 +47,6 @@ Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These ol
 - In one run, a refused transaction's append appeared after a later revival, probably from a former owner's copy.
 - A revival's list omitted nine half-applied transactions, probably because later writes had replaced their keys.
 - After a restore, a revival and an import, two retried IDs were refused although their effects had been imported.
-- An import confirms revocations at one shard's quorum, so a restored network of many nodes may briefly accept a revoked member.
-- An export of a restored network can hold a stale tombstone beside its recreated `/~/` key.
+- An import confirms revocations at one shard's quorum, so a restored network of many nodes may accept a revoked member for the 60 s that any revocation may take.
+  That excludes the revocations of the export that `init --restore` was given.
 - A modified member held a lock for 32.7 s with progress messages, in one simulated run.

@@ -16,12 +16,14 @@ also waits for `quorate recover --data-directory DIR --keep-invites`, or an adop
 An independent, model-run test found two mistakes in that rule:
 
 - `copy-with-equal-inode-joins-original`. XFS gives a path the same inode number on each new volume, so a copy passed as restored in its own directory. The store and the confirmation
-  now also hold the directory's birth time.
+  now also hold the directory's birth time. Where there is none, the store's [hashes of its volume and machine](cloned-volume.md) show the copy.
 - `restored-node-behind-nat-stays-out`. The recorded address was the learned public one, so a directory that was restored at its own local address waited. That is [still open](replaced-disk-behind-nat-stays-out.md).
 
 **Cost.** A node that is copied to a new address needs that command or an empty directory, and counts as lost until then. A store that is damaged or restored in its own directory
-needs none, because devices change their addresses daily.
+needs none, because devices change their addresses daily, unless its device number or hardware has changed too.
 
-**What remains.** A copy at its original's address replaces it. An equal inode number hides a copy that has no birth times, or that has not run since its upgrade. A clone of a whole volume is [not recognized as a copy](cloned-volume.md), and a store of release 0.1.0 has no address.
+**What remains.** A copy at its stopped original's address replaces it. It resumes no role, so no commit is lost, but clients that were meant for the copy reach the original network.
+The node has the same files and messages as after a restore of its lost directory, which [must rejoin](../../docs/recovery.md) with no command. Demanding the command for that restore too would close the case.
+A clone of a whole volume is [not recognized as a copy](cloned-volume.md), and a store of release 0.1.0 has no address.
 
-**Tests.** `CloneGuardTest`.
+**Tests.** `CloneGuardTest`, in which `copyAtAddressOfStoppedOriginalStaysOut` is expected to fail.

@@ -21,6 +21,9 @@ Comparing addresses was rejected on paper: it tells a clone from a rollback, but
 
 **What is left.** A fork wins if it has a majority of new machines, a majority of the network's owners is restored, cloned or silent, and the fork seems older:
 it resumed first, its clocks show an earlier time, or its time was dropped from the list or never stored. Its nodes then have the stores and messages of a network that has grown,
-and whose founders were copied later. That network must keep serving. The only fix left is to stop both chains after every such restore of a minority.
+and whose founders were copied later. That network must keep serving.
+
+**An attempt that was not kept.** The only fix left is that no chain prevails. With `Participants.prevailsOver` always false, the expected failure passed, and 13 cases in which only a minority is restored or cloned
+stopped the network: 8 of `RivalResumptionScenarioTest`, and all 5 of `RestoredMachineScenarioTest`. The rollback of one machine would stop every shard until an operator chooses. That fault is within the promises, and the copied majority that this bug needs is not.
 
 **Tests.** `RivalResumptionScenarioTest`. `clonedMajorityWithNewNodesAndWrongClocksDoesNotReplaceNetwork` is expected to fail.

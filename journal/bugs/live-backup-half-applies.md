@@ -6,6 +6,14 @@
 
 **Cause.** Each shard resumes from its own copies, and an adoption does not compare shards.
 
-**Fix to try.** Have an adoption list the commits between the earliest and the latest copy, as a revival does. An export has no such gap.
+**Why no fix makes it whole.** No copy has the debit, and the value before the credit is [erased](../../docs/storage.md#erasure), so an adoption can neither finish nor undo the transfer. It could only refuse to serve. Take two runs:
+
+1. The owners of the debited key stop and are copied. They restart, the transfer commits, and the other nodes stop and are copied.
+2. The same owners stop and are copied, and stay down. A transaction that only credits the other key commits, and the other nodes stop and are copied.
+
+A record and an outcome name no other keys of their transaction, so the copies have the same rows. Run 2 is a move of stopped nodes, which loses nothing and must serve the credit. Run 1 must not.
+Storing the shards of each commit would tell the runs apart, but the operator could then only accept the same state. That was not built.
+
+**How to avoid it.** Stop all nodes before the first copy, or use an export. For copies from different times, [a revival](../../docs/recovery.md#keeping-the-invites) with `--since` lists the commits to check.
 
 **Test.** `RestoredBackupScenarioTest#adoptionOfCopiesFromDifferentTimesKeepsTransferWhole` is expected to fail.

@@ -49,15 +49,22 @@ final class CloneGuard {
   private ByteString recordedAddress;
   private boolean hasJoined;
 
-  /** Marks {@code opened} as a copy unless it is authentic, which it is from its second start. */
-  CloneGuard(Scheduler scheduler, OpenedStore opened) {
+  /**
+   * Marks {@code opened} as a copy unless it is authentic, which it is from its second start.
+   *
+   * @param isRelocated whether it last ran on another volume or machine, where its directory may
+   *     have had the same inode number
+   */
+  CloneGuard(Scheduler scheduler, OpenedStore opened, boolean isRelocated) {
     this.scheduler = scheduler;
     store = new NodeStore(opened.getStorage(), () -> 0);
     recordedAddress = store.getMessage(ADDRESS_KEY, PeerInfo.parser()).getPeer();
     if (!opened.isAuthentic()) {
       boolean needsConfirmation =
           !opened.isConfirmed()
-              && (opened.isInAnotherDirectory() || store.getNumber(COPY_KEY) == UNCONFIRMED);
+              && (opened.isInAnotherDirectory()
+                  || isRelocated
+                  || store.getNumber(COPY_KEY) == UNCONFIRMED);
       store.putNumber(COPY_KEY, needsConfirmation ? UNCONFIRMED : JOINS_UNLESS_ORIGINAL_ANSWERS);
     }
   }

@@ -98,7 +98,13 @@ final class NodeIncarnation {
         new Environment(runtime.getLoop(), endpoint, new SecureRandom(), runtime.getCounters());
     long location = StoreLocation.computeHash(config.dataDirectory);
     long serialHash = StoreLocation.hashSerialNumbers(config.dataDirectory, Paths.get("/sys"));
-    cloneGuard = runtime.callOnLoop(() -> new CloneGuard(runtime.getLoop(), store));
+    cloneGuard =
+        runtime.callOnLoop(
+            () ->
+                new CloneGuard(
+                    runtime.getLoop(),
+                    store,
+                    StartLineage.hasOtherLocation(store.getStorage(), location, serialHash)));
     stateMachine =
         runtime.callOnLoop(
             () -> {

@@ -1,6 +1,7 @@
 package org.quorate.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -10,18 +11,23 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Invite;
+import org.quorate.node.replica.StartLineage;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.OpenedStore;
 import org.quorate.node.storage.TestFiles;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testing.KnownBugError;
@@ -54,7 +60,7 @@ class CloneGuardTest {
 
   @Test
   void confirmedCopyJoinsOnlyAtStartAtWhichOriginalIsStopped() throws Exception {
-    confirmCopy();
+    confirmCopy("copy");
     QuorateNode original = startNode("original");
     assertThat(joinsNetwork("copy")).isFalse();
     assertThat(joinsNetwork("copy")).isFalse();
@@ -71,14 +77,14 @@ class CloneGuardTest {
     Files.delete(root.resolve("copy/store/marker"));
     assertThat(joinsNetwork("copy")).isFalse();
 
-    confirmCopy();
+    confirmCopy("copy");
 
     assertThat(joinsNetwork("copy")).isTrue();
   }
 
   @Test
   void confirmationDoesNotApplyToFurtherCopy() throws Exception {
-    confirmCopy();
+    confirmCopy("copy");
     TestFiles.copyDirectory(root.resolve("copy"), root.resolve("second-copy"));
 
     assertThat(joinsNetwork("second-copy")).isFalse();
@@ -90,6 +96,45 @@ class CloneGuardTest {
     Files.delete(root.resolve("original/port"));
 
     assertThat(joinsNetwork("original")).isTrue();
+  }
+
+  /** Without birth times, a copy with an equal inode number differs only in its location. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyWithEqualInodeOnOtherHardwareStaysOutUntilConfirmed(boolean hasOtherLocation)
+      throws Exception {
+    Path directory = root.resolve("original");
+    long location = StoreLocation.computeHash(directory);
+    long serialHash = StoreLocation.hashSerialNumbers(directory, Path.of("/sys"));
+    assumeTrue(hasOtherLocation || serialHash != 0, "no serial number is readable");
+    writeStore(
+        "original",
+        storage ->
+            StartLineage.recordLocation(
+                storage,
+                hasOtherLocation ? ~location : location,
+                hasOtherLocation ? serialHash : ~serialHash));
+    Files.delete(directory.resolve("store/marker"));
+    Files.delete(directory.resolve("port"));
+
+    assertThat(joinsNetwork("original")).isFalse();
+    assertThat(joinsNetwork("original")).isFalse();
+    confirmCopy("original");
+    assertThat(joinsNetwork("original")).isTrue();
+  }
+
+  /** The node sees what it would after a restore of its lost directory, which must rejoin. */
+  @Test
+  @ExpectedToFail(value = "copy-reaches-original", withExceptions = KnownBugError.class)
+  void copyAtAddressOfStoppedOriginalStaysOut() throws Exception {
+    Files.copy(root.resolve("original/port"), root.resolve("copy/port"));
+    try (QuorateNode copy = startNode("copy")) {
+      // Another process may have taken the port.
+      assumeTrue(Files.mismatch(root.resolve("original/port"), root.resolve("copy/port")) < 0);
+      waitForStatus(copy, status -> status.getRoutingEntryCount() > 0 || isWaiting(status));
+
+      KnownBugError.throwIf(copy.getStatus().getRoutingEntryCount() > 0);
+    }
   }
 
   /** Containers can share a local address. The store has the public one, which does not answer. */
@@ -129,19 +174,21 @@ class CloneGuardTest {
   }
 
   private void recordAddress(String name, Peer learned) throws Exception {
+    ByteString value = PeerInfo.newBuilder().setPeer(learned.encode()).build().toByteString();
+    writeStore(name, storage -> storage.put(CloneGuard.ADDRESS_KEY, value));
+  }
+
+  private void writeStore(String name, Consumer<Storage> writer) throws Exception {
     try (DataDirectory directory = DataDirectory.lockDirectory(root.resolve(name));
         NodeRuntime runtime = new NodeRuntime(directory)) {
       OpenedStore store = runtime.openStore(invite, configureNode(name).build().storeOptions);
-      ByteString value = PeerInfo.newBuilder().setPeer(learned.encode()).build().toByteString();
       runtime.commitWrites(
-          store,
-          () -> store.getStorage().put(CloneGuard.ADDRESS_KEY, value),
-          QuorateNode.COMMIT_TIMEOUT);
+          store, () -> writer.accept(store.getStorage()), QuorateNode.COMMIT_TIMEOUT);
     }
   }
 
-  private void confirmCopy() throws IOException {
-    try (DataDirectory directory = DataDirectory.lockDirectory(root.resolve("copy"))) {
+  private void confirmCopy(String name) throws IOException {
+    try (DataDirectory directory = DataDirectory.lockDirectory(root.resolve(name))) {
       directory.markStoreAsCopy();
     }
   }

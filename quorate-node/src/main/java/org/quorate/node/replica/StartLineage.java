@@ -76,6 +76,13 @@ public final class StartLineage {
             .build());
   }
 
+  /** Returns whether the latest start of {@code storage} has recorded other hashes than these. */
+  public static boolean hasOtherLocation(Storage storage, long location, long serialHash) {
+    Lineage stored = new NodeStore(storage, () -> 0).getMessage(KEY, Lineage.parser());
+    return hasChanged(stored.getLocation(), location)
+        || hasChanged(stored.getSerialHash(), serialHash);
+  }
+
   /** Records that the files of {@code storage}, which is about to start, may have been restored. */
   public static void suspectStarts(Storage storage) {
     NodeStore store = new NodeStore(storage, () -> 0);
