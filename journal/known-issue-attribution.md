@@ -11,7 +11,8 @@ no minority of a configuration in its image. A restore of files is no trigger.
 its configuration, or if a later configuration of theirs had replied before. A reply is *erased* if its sender was rolled back past it, and the
 final routes continue from a resumption of that configuration.
 
-- `AnswerFilter` removes a read, or makes a result unknown, only if that operation got a quorum of a fork's replies while it ran. One owner's outcome
+- `AnswerFilter` removes a read, or makes a result unknown, only if that operation got a quorum of a fork's replies while it ran. A read reply counts only for a snapshot, a watch event or an execution
+  that has a key in its shard, and for a commit or a resolution whose receipt is there. Pages and refusals still accept any shard. One owner's outcome
   is believed, so one counts. Every request stays in the history, with the versions that it read.
 - If the rest is valid, the run is `fork-deletes-commits`. If it is valid only without the erased replies too, it is `unwitnessed-rollback`.
   Otherwise the run fails with the violations that remain.

@@ -7,13 +7,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
+import org.quorate.protocol.KeyLayout;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Shards;
 import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.history.Execution;
 import org.quorate.testkit.history.Operation;
+import org.quorate.testkit.history.Read;
 import org.quorate.testkit.history.Request;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.swarm.RollbackObserver.Answer;
@@ -46,16 +51,19 @@ final class AnswerFilter {
     if (operation instanceof Operation.Settlement peek) {
       // The run resolves the ID afterwards, and that outcome is judged by its own replies.
       return Stream.of(
-          hasAnswer(NO_CLIENT, peek.id(), 0, peek.latestMicros())
+          hasAnswer(NO_CLIENT, peek.id(), shard -> false, 0, peek.latestMicros())
               ? new Operation.Settlement(
                   peek.id(), peek.earliestMicros(), peek.latestMicros(), Outcome.UNKNOWN)
               : peek);
     }
     boolean isDiscarded = false;
     if (operation instanceof Operation.Snapshot read) {
-      isDiscarded = hasAnswer(read.client(), null, read.startMicros(), read.endMicros());
+      isDiscarded =
+          hasAnswer(
+              read.client(), null, matchShards(read.reads()), read.startMicros(), read.endMicros());
     } else if (operation instanceof Operation.Page page) {
-      isDiscarded = hasAnswer(page.client(), null, page.startMicros(), page.endMicros());
+      isDiscarded =
+          hasAnswer(page.client(), null, shard -> true, page.startMicros(), page.endMicros());
     } else if (operation instanceof Operation.Changes page) {
       // The feed starts over after a fork, but it cannot see that a rollback has erased a read
       // mark.
@@ -67,17 +75,33 @@ final class AnswerFilter {
                           !answer.needsQuorum()
                               && answer.recipientKey().equals(keysByClient.get(page.client())));
     } else if (operation instanceof Operation.WatchEvent event) {
-      isDiscarded = hasAnswer(event.client(), null, event.startMicros(), event.endMicros());
+      isDiscarded =
+          hasAnswer(
+              event.client(),
+              null,
+              matchShards(event.reads()),
+              event.startMicros(),
+              event.endMicros());
     } else if (operation instanceof Operation.Resolution query) {
-      isDiscarded = hasAnswer(query.client(), query.id(), query.startMicros(), query.endMicros());
+      isDiscarded =
+          hasAnswer(
+              query.client(),
+              query.id(),
+              matchReceiptShard(query.id()),
+              query.startMicros(),
+              query.endMicros());
     }
     return isDiscarded ? Stream.empty() : Stream.of(operation);
   }
 
   Operation.Call filterCall(Operation.Call call) {
+    // A read can cause a refusal, but only that of the receipt can report a commit.
+    LongPredicate isReadShard =
+        call.result() == CallResult.COMMITTED ? matchReceiptShard(call.id()) : shard -> true;
     boolean isDiscarded =
         call.result() != CallResult.NONE
-            && hasAnswer(call.client(), call.id(), call.startMicros(), call.endMicros());
+            && hasAnswer(
+                call.client(), call.id(), isReadShard, call.startMicros(), call.endMicros());
     return new Operation.Call(
         call.client(),
         call.id(),
@@ -90,7 +114,12 @@ final class AnswerFilter {
   /** The request still expects the versions of the removed reads. */
   private Execution filterExecution(Operation.Call call, Execution execution) {
     // A rerun reads under the locks that an earlier execution has taken.
-    if (!hasAnswer(call.client(), call.id(), call.startMicros(), execution.readEndMicros())) {
+    if (!hasAnswer(
+        call.client(),
+        call.id(),
+        matchShards(execution.reads()),
+        call.startMicros(),
+        execution.readEndMicros())) {
       return execution;
     }
     Request request = execution.request();
@@ -102,19 +131,37 @@ final class AnswerFilter {
     return new Execution(execution.startMicros(), execution.readEndMicros(), List.of(), request);
   }
 
+  private static LongPredicate matchShards(List<Read> reads) {
+    return shard -> reads.stream().anyMatch(read -> containsKey(shard, Keys.encodeKey(read.key())));
+  }
+
+  private static LongPredicate matchReceiptShard(UUID id) {
+    return shard -> containsKey(shard, Keys.getReceiptKey(encodeId(id)));
+  }
+
+  private static boolean containsKey(long shard, ByteString key) {
+    return Shards.containsPosition(shard, KeyLayout.PARTITIONED.computePosition(key));
+  }
+
+  private static ByteString encodeId(UUID id) {
+    return ByteString.copyFrom(new TransactionId(id).toByteArray());
+  }
+
   /**
    * Returns whether the interval has enough discarded answers for a result. They are about {@code
-   * id} and go to any coordinator, or they answer a read of {@code client}.
+   * id} and go to any coordinator, or they answer a read of {@code client} in a shard that {@code
+   * isReadShard} accepts.
    */
-  private boolean hasAnswer(long client, @Nullable UUID id, long startMicros, long endMicros) {
-    ByteString idBytes =
-        id == null ? ByteString.EMPTY : ByteString.copyFrom(new TransactionId(id).toByteArray());
+  private boolean hasAnswer(
+      long client, @Nullable UUID id, LongPredicate isReadShard, long startMicros, long endMicros) {
+    ByteString idBytes = id == null ? ByteString.EMPTY : encodeId(id);
     QuorumCollector<Long> quorums = new QuorumCollector<>();
     for (Answer answer : discarded) {
       if (startMicros <= answer.sendMicros()
           && answer.sendMicros() <= endMicros
           && (answer.transactionId().isEmpty()
               ? answer.recipientKey().equals(keysByClient.get(client))
+                  && isReadShard.test(answer.reply().role().getShard())
               : answer.transactionId().equals(idBytes))) {
         if (!answer.needsQuorum()) {
           return true;
