@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.Route;
@@ -66,7 +67,16 @@ public final class RevivalIds {
     return revived.hasLostEpoch()
         && Epochs.getGeneration(route.getEpoch()) < Epochs.getGeneration(revived.getEpoch())
         && !route.hasLostEpoch()
-        && route.getEpoch() > revived.getLostEpoch();
+        && route.getEpoch() > revived.getLostEpoch()
+        && !isSplitAncestor(route, revived);
+  }
+
+  /**
+   * A plan has no lost epoch if only the routes of other shards show that an ancestor has split.
+   */
+  private static boolean isSplitAncestor(Route route, Route revived) {
+    return revived.getLostEpoch() == 0
+        && Shards.getDepth(route.getShard()) < Shards.getDepth(revived.getShard());
   }
 
   /** Returns whether {@code revived} may be from before the latest adoption of {@code route}. */
