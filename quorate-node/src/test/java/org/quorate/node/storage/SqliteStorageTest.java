@@ -196,24 +196,25 @@ class SqliteStorageTest extends SqliteStorageContract {
   @Test
   void refusesNewerFormatVersionWithoutCallingItCorrupt() throws IOException {
     closeStorage();
-    long checksum = Database.computeChecksum(5, Longs.toByteArray(0), Longs.toByteArray(0));
+    long checksum = Database.computeChecksum(6, Longs.toByteArray(0), Longs.toByteArray(0));
     try (Connection connection = engine.openDatabase(directory.resolve("rows.db"))) {
       connection.execute(
-          "UPDATE checkpoint SET format_version = 5, digest = 0, checksum = ?", checksum);
+          "UPDATE checkpoint SET format_version = 6, digest = 0, checksum = ?", checksum);
     }
 
     assertThatThrownBy(this::crashAndReopen)
         .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("has format version 5, but this release reads only versions up to 4");
+        .hasMessageContaining("has format version 6, but this release reads only versions up to 5");
   }
 
-  @Test
-  void raisesFormatVersionTwoWhenItOpens() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {2, 4})
+  void raisesEarlierFormatVersionWhenItOpens(long version) throws IOException {
     closeStorage();
     Path file = directory.resolve("rows.db");
     try (Connection connection = engine.openDatabase(file)) {
       Checkpoint current = Checkpoint.readRow(connection, file);
-      new Checkpoint(2, current.sequence(), current.digest()).writeRow(connection);
+      new Checkpoint(version, current.sequence(), current.digest()).writeRow(connection);
     }
 
     try (Closer resources = Closer.create()) {
@@ -224,7 +225,7 @@ class SqliteStorageTest extends SqliteStorageContract {
                   new UnreadableBlocks(directory, UnreadableBlocks.Reader.DEFAULT))
               .openTable(resources);
 
-      assertThat(table.readCheckpoint().formatVersion()).isEqualTo(4);
+      assertThat(table.readCheckpoint().formatVersion()).isEqualTo(5);
     }
   }
 
