@@ -3,7 +3,6 @@ package org.quorate.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -299,7 +298,7 @@ final class UdpTransport implements ClientTransport {
 
   @Override
   public CompletableFuture<KeyLocation> startLookup(String key, long timeoutMillis) {
-    long position = connection.getLayout().computePosition(ByteString.copyFromUtf8(key));
+    long position = connection.getLayout().computePosition(Keys.encodeKey(key));
     return this.<ShardRoute>startOperation(
             "no route for key \"" + key + "\"",
             timeoutMillis,

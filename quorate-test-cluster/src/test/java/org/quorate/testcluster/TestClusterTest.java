@@ -8,13 +8,34 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.api.HashedKeys;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TestClusterTest {
+  @Test
+  void locatesHashedKeyInShardOfItsKey() throws Exception {
+    try (TestCluster cluster = TestCluster.start(10)) {
+      QuorateClient client = cluster.connectClient();
+      List<String> keys = IntStream.range(0, 32).mapToObj(index -> "key-" + index).toList();
+      while (keys.stream().anyMatch(key -> client.locate(key).shard().isEmpty())) {
+        TimeUnit.MILLISECONDS.sleep(200);
+      }
+
+      for (String key : keys) {
+        String shard = client.locate(key).shard();
+        // The shard may split again.
+        assertThat(client.locate(HashedKeys.hashKey(key, cluster.getInvite())).shard())
+            .startsWith(shard.substring(0, 1));
+      }
+    }
+  }
+
   @Test
   void servesWithMajorityAndKeepsRecordsAcrossRestarts() throws IOException {
     try (TestCluster cluster = TestCluster.start(3)) {
