@@ -142,7 +142,8 @@ final class ImportCommand extends ClientCommand {
                     counts.skippedCount(),
                     repeatedCount));
     if (counts.skippedCount() > 0) {
-      printError("the skipped keys have other values or are deleted; --overwrite replaces them");
+      printError(
+          "the skipped keys have other values or are deleted; --overwrite replaces them, and so undoes any commit to them since the export");
     }
     if (input.hasOnlySelections()) {
       if (!client.getNetworkStatus().findClosedConfigurations().isEmpty()) {

@@ -129,6 +129,7 @@ final class RecordImporter {
       Suppliers.memoize(() -> runPreparation(ImportPreparation::checkForeignOutcomes));
   private final DeletionMatcher deletions = new DeletionMatcher();
   private final DeletionMarkers markers = new DeletionMarkers();
+  private final ImportReader reader = new ImportReader();
   private long pendingBytes;
   private long batchCount;
   private ImportCounts counts = ImportCounts.ZERO;
@@ -346,7 +347,8 @@ final class RecordImporter {
   }
 
   private Map<String, VersionedValue> readRecords(QuorateClient client, List<Item> batch) {
-    Map<String, VersionedValue> stored = client.getSnapshot(Lists.transform(batch, Item::key));
+    Map<String, VersionedValue> stored =
+        reader.readRecords(Lists.transform(batch, Item::key), client::getSnapshotAsync);
     expectsNewKeys = Iterables.all(stored.values(), ABSENT::equals);
     return stored;
   }
@@ -399,7 +401,7 @@ final class RecordImporter {
     OrphanTombstones orphans = readOrphans(client, keys);
     TransactionRequest.Builder builder = TransactionRequest.newBuilder();
     if (orphans.getCount() > 0) {
-      Map<String, VersionedValue> stored = client.getSnapshot(keys);
+      Map<String, VersionedValue> stored = reader.readRecords(keys, client::getSnapshotAsync);
       ImportFloors floors = new ImportFloors(client.getConnection(), keys, timeoutMillis);
       for (String key : keys) {
         VersionedValue row = requireNonNull(stored.get(key));
