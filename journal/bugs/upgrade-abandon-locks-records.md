@@ -15,5 +15,5 @@ version in its checkpoint row.
 **Cost.** An upgraded store no longer opens in da1d1ec.
 
 **Tests.** `UpgradeScenarioTest.settlesAttemptWhoseAbandonIsStoredAsEmptyDecision`,
-`SqliteStorageTest.raisesFormatVersionTwoWhenItOpens`, and `StoreFixtureTest` with a store, an invite, an export and an
+`SqliteStorageTest.raisesEarlierFormatVersionWhenItOpens`, and `StoreFixtureTest` with a store, an invite, an export and an
 outbox that da1d1ec wrote.
