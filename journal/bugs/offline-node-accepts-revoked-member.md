@@ -1,11 +1,20 @@
 # A node that was offline accepts revoked members
 
-**Open.** Found by a model-run reading of the docs and the journal.
+**Fixed.** Found by a model-run reading of the docs and the journal.
 
 **How it showed.** A node returns after a revocation, and sends records to the revoked member until it has fetched the revocations. One run on real nodes did not show it; the test drops the messages that carry revocations.
 
-**Cause.** A node serves members before it has compared its revocations with those of a peer.
+**Cause.** A node served members before it had compared its revocations with those of a peer.
 
-**Fix to try.** After a start, refuse members until the revocations of a majority of the co-owners are merged.
+**Fix.** After a start, and after 50 s without a reply from another machine, a node ignores members until it has merged the revocations of a majority of the machines, or of 4.
+That is the majority that its clock already needs, so a lost minority blocks nothing. The replies that carry clocks now carry the digest of the revocations, and an equal digest counts as a merge.
+A shorter outage falls under the bound of 60 s for a reachable node.
 
-**Test.** `RevocationScenarioTest#returningNodeSendsNoRecordToRevokedMember` is expected to fail.
+**Cost.** Nine bytes in each DHT reply once anything is revoked. A new node serves members only after its first pull. After a long partition, a member may wait 2 s more for a lookup.
+
+**Limit.** With more than 7 machines, the three that answer first may all have been offline too. The periodic comparison then ends the credential, as it did before.
+
+**A wrong guess.** That the DHT's exchanges reach another machine every 50 s. With 16 nodes on each of two machines, idle nodes ignored 174 of 19,800 requests.
+A node with siblings now pings other machines after 16 s without a reply from one.
+
+**Tests.** `returningNodeSendsNoRecordToRevokedMember`, `servesValidMemberAfterRestartOfAllNodesWithLostMinority` and `idleSiblingsKeepServingMembers` in `RevocationScenarioTest`.

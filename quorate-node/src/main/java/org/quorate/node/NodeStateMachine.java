@@ -30,6 +30,7 @@ import org.quorate.node.replica.ReplicaTable;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.replica.StartLineage;
 import org.quorate.node.revocation.CredentialGate;
+import org.quorate.node.revocation.RevocationCatchUp;
 import org.quorate.node.revocation.RevocationGossip;
 import org.quorate.node.revocation.RevocationTable;
 import org.quorate.node.shard.ShardManager;
@@ -90,7 +91,10 @@ public final class NodeStateMachine implements MessageHandler {
     LoadShedder shedder = new LoadShedder(environment);
     NetworkClock clock = new NetworkClock(environment.scheduler());
     revocations = new RevocationTable(storage, settings.revocationVerifier());
-    credentialGate = new CredentialGate(environment, clock, this::hasTimeAgreement, revocations);
+    RevocationCatchUp catchUp =
+        new RevocationCatchUp(environment.scheduler(), revocations, this::isMajority);
+    credentialGate =
+        new CredentialGate(environment, clock, this::hasTimeAgreement, revocations, catchUp);
     addresses = new AddressBook(credentialGate, settings.self());
     Environment forwarding =
         new Environment(
@@ -192,8 +196,10 @@ public final class NodeStateMachine implements MessageHandler {
             peer,
             Machines.getMachineId(dht.getSelf()),
             revocations,
+            catchUp,
             credentialGate::getNewestSecretNumber,
             dht::listPeersByDistance);
+    dht.exchangeRevocationDigests(revocations::getDigest, revocationGossip::observeDigest);
     dispatcher.addHandlers(revocationGossip.getHandlers());
   }
 
@@ -368,8 +374,8 @@ public final class NodeStateMachine implements MessageHandler {
    */
   public boolean admitCredential(Peer sender, Message message) {
     boolean isAdmitted = credentialGate.admitMessage(sender, message);
-    if (!isAdmitted && sender.principal().isMember()) {
-      dht.seekTimeAgreement();
+    if (!isAdmitted && sender.principal().isMember() && !credentialGate.canServeMembers()) {
+      dht.seekMajority();
     }
     return isAdmitted;
   }
@@ -438,6 +444,10 @@ public final class NodeStateMachine implements MessageHandler {
 
   private boolean hasTimeAgreement() {
     return dht.hasTimeAgreement();
+  }
+
+  private boolean isMajority(int machineCount) {
+    return dht.isMajority(machineCount);
   }
 
   private boolean ownsPosition(long position) {

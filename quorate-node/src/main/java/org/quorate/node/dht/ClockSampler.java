@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -50,22 +51,28 @@ final class ClockSampler {
     this.routes = routes;
   }
 
-  /**
-   * Returns whether this node may tell clients the network time. The smallest known configuration
-   * says how many machines there are, so a node that is cut off from them has no agreement.
-   */
+  /** Returns whether this node may tell clients the network time. */
   boolean hasAgreement() {
-    return clock.hasAgreement(Shards.OWNER_COUNT)
+    return hasMajority(clock::hasAgreement);
+  }
+
+  /**
+   * Returns whether {@code hasMajorityOf} holds for the number of machines. The smallest known
+   * configuration gives that number, so a node that is cut off from them has no majority.
+   */
+  boolean hasMajority(IntPredicate hasMajorityOf) {
+    return hasMajorityOf.test(Shards.OWNER_COUNT)
         || Iterables.any(
             routes.getRoutes(),
-            route -> clock.hasAgreement(route.owners().size()) && showsNodeCount(route));
+            route ->
+                hasMajorityOf.test(route.owners().size()) && showsNodeCount(route, hasMajorityOf));
   }
 
   /** The route of a shard that has split is stale, and a sole owner may be a second machine. */
-  private boolean showsNodeCount(ShardRoute route) {
+  private boolean showsNodeCount(ShardRoute route, IntPredicate hasMajorityOf) {
     return route.equals(routes.findRoute(Shards.getStart(route.getShard())))
         && route.equals(routes.findRoute(Shards.getEnd(route.getShard()) - 1))
-        && (clock.hasAgreement(2) || table.isOnOwnMachine(route.owners().get(0)));
+        && (hasMajorityOf.test(2) || table.isOnOwnMachine(route.owners().get(0)));
   }
 
   /**

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.quorate.node.dht.PeerQueries.Response;
 import org.quorate.node.dht.RoutingTable.Entry;
@@ -51,6 +52,14 @@ public final class Dht implements PeerDirectory {
   private static final long ANNOUNCEMENT_DELAY_MILLIS = 2_000;
   private static final long HORIZON_REFRESH_DELAY_MILLIS = 2_000;
 
+  /** Successive exchanges may all go to siblings, which the digest listener takes for an outage. */
+  private static final long MAX_DIGEST_AGE_MILLIS = 16_000;
+
+  /** Receives the digest of the revocations in each reply from another machine. */
+  public interface DigestListener {
+    void observeDigest(long machineId, Peer peer, long digest);
+  }
+
   private final Environment environment;
   private final Contact self;
   private final Genesis genesis;
@@ -78,6 +87,9 @@ public final class Dht implements PeerDirectory {
   private float spareFraction;
   private long machineId;
   private BiConsumer<Peer, Boolean> addressListener = (peer, hasLapsed) -> {};
+  private LongSupplier revocationDigest = () -> 0;
+  private DigestListener digestListener = (peerMachineId, peer, digest) -> {};
+  private long digestMillis;
   private long recentRoundTripMillis;
 
   /**
@@ -235,12 +247,23 @@ public final class Dht implements PeerDirectory {
     return clockSampler.hasAgreement();
   }
 
+  /** Returns whether {@code machineCount} machines, this node's among them, are a majority. */
+  public boolean isMajority(int machineCount) {
+    return clockSampler.hasMajority(total -> machineCount >= Shards.getQuorumSize(total));
+  }
+
+  /** Makes replies carry {@code localDigest}, and passes those of peers to {@code listener}. */
+  public void exchangeRevocationDigests(LongSupplier localDigest, DigestListener listener) {
+    revocationDigest = localDigest;
+    digestListener = listener;
+  }
+
   /**
-   * Schedules a route lookup, unless this node has agreement on the time. Its replies carry clocks,
-   * and in a small network only a route shows how many of them are a majority. Calls coalesce.
+   * Schedules a route lookup. Its replies carry clocks and digests of revocations, and in a small
+   * network only a route shows how many of them are a majority. Calls coalesce.
    */
-  public void seekTimeAgreement() {
-    routeRefresh.scheduleIf(!clockSampler.hasAgreement());
+  public void seekMajority() {
+    routeRefresh.scheduleIf(true);
   }
 
   /** Tells a co-owner if the source address of its datagrams has changed. */
@@ -477,6 +500,7 @@ public final class Dht implements PeerDirectory {
             .setSender(getState())
             .setSubtreeNodeCount(sizeEstimator.countSubtree(requester))
             .setWallClockMillis(environment.scheduler().getWallClockMillis())
+            .setRevocationDigest(revocationDigest.getAsLong())
             .setIdFloorMillis(clock.getIdFloorMillis())
             .setTimestampBoundMillis(clock.getTimestampBoundMillis())
             .setHorizonMillis(clock.getHorizonMillis());
@@ -544,6 +568,10 @@ public final class Dht implements PeerDirectory {
     clockSampler
         .pollDoubtedPeers(peer, reply.getWallClockMillis(), roundTripMillis)
         .forEach(this::resampleClock);
+    if (peerMachineId != table.getOwnMachineId()) {
+      digestMillis = environment.getMonotonicMillis();
+      digestListener.observeDigest(peerMachineId, peer, reply.getRevocationDigest());
+    }
     clock.raiseIdFloor(reply.getIdFloorMillis());
     clock.raiseHorizon(reply.getHorizonMillis());
     clock.raiseTimestampBound(reply.getTimestampBoundMillis());
@@ -592,9 +620,13 @@ public final class Dht implements PeerDirectory {
 
   private void sampleClock() {
     if (clockSampler.sampleOwnClock()) {
-      for (Entry entry : Iterables.limit(table.listOtherMachines(any -> true), CLOCK_PEER_COUNT)) {
-        queries.sendPing(entry.contact().peer());
-      }
+      pingOtherMachines();
+    }
+  }
+
+  private void pingOtherMachines() {
+    for (Entry entry : Iterables.limit(table.listOtherMachines(any -> true), CLOCK_PEER_COUNT)) {
+      queries.sendPing(entry.contact().peer());
     }
   }
 
@@ -635,6 +667,11 @@ public final class Dht implements PeerDirectory {
 
   private void runChecks() {
     sampleClock();
+    if (environment.getMonotonicMillis() - digestMillis > MAX_DIGEST_AGE_MILLIS
+        && Iterables.any(
+            table.getEntries(), entry -> entry.getMachineId() == table.getOwnMachineId())) {
+      pingOtherMachines();
+    }
     rememberedPeers.updatePeers(table);
     bootstrap.checkConnection();
   }

@@ -27,7 +27,7 @@ import org.quorate.protocol.wire.Message;
  *
  * <p>Only a time with agreement ends a credential. Without agreement, this node accepts other
  * nodes, from which it learns the time, and ignores all members, whose credentials may have
- * expired.
+ * expired. It also ignores them until its {@link RevocationCatchUp} is complete.
  */
 public final class CredentialGate extends ForwardingNetwork {
   /** Lets a revoked node acknowledge and forward its revocation, which no other node may have. */
@@ -40,6 +40,7 @@ public final class CredentialGate extends ForwardingNetwork {
   private final NetworkClock clock;
   private final BooleanSupplier hasTimeAgreement;
   private final RevocationTable revocations;
+  private final RevocationCatchUp catchUp;
   private @Nullable Cause ownRejection;
   private Timer stopTimer = Timer.NONE;
   private int coOwnerSecretNumber;
@@ -49,13 +50,15 @@ public final class CredentialGate extends ForwardingNetwork {
       Environment environment,
       NetworkClock clock,
       BooleanSupplier hasTimeAgreement,
-      RevocationTable revocations) {
+      RevocationTable revocations,
+      RevocationCatchUp catchUp) {
     super(environment.network());
     scheduler = environment.scheduler();
     counters = environment.counters();
     this.clock = clock;
     this.hasTimeAgreement = hasTimeAgreement;
     this.revocations = revocations;
+    this.catchUp = catchUp;
   }
 
   /**
@@ -93,6 +96,11 @@ public final class CredentialGate extends ForwardingNetwork {
     } else {
       sendRejection(peer, cause);
     }
+  }
+
+  /** Returns false while this node ignores every member that it cannot show to be invalid. */
+  public boolean canServeMembers() {
+    return hasTimeAgreement.getAsBoolean() && catchUp.isComplete();
   }
 
   /** Returns the highest secret number of this node and of its co-owners since its start. */
@@ -158,7 +166,7 @@ public final class CredentialGate extends ForwardingNetwork {
   /** A node with a wrong clock has to hear other nodes, or it never learns the network time. */
   private @Nullable Cause checkValidityPeriod(Principal holder) {
     long nowMillis = clock.getMillis();
-    if (holder.isMember() && !hasTimeAgreement.getAsBoolean()) {
+    if (holder.isMember() && !canServeMembers()) {
       return Cause.NOT_YET_VALID;
     }
     if (nowMillis >= holder.expiryMillis() && hasTimeAgreement.getAsBoolean()) {
@@ -172,8 +180,8 @@ public final class CredentialGate extends ForwardingNetwork {
 
   private void sendRejection(Peer peer, Cause cause) {
     counters.increment("credential_rejections");
-    if ((cause == Cause.EXPIRED || cause == Cause.NOT_YET_VALID)
-        && !hasTimeAgreement.getAsBoolean()) {
+    if ((cause == Cause.EXPIRED && !hasTimeAgreement.getAsBoolean())
+        || (cause == Cause.NOT_YET_VALID && !canServeMembers())) {
       return;
     }
     CredentialRejection.Builder rejection =

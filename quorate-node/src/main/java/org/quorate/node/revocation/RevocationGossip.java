@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.quorate.protocol.Credentials;
@@ -51,6 +52,7 @@ public final class RevocationGossip {
   private final PeerContext context;
   private final long machineId;
   private final RevocationTable table;
+  private final RevocationCatchUp catchUp;
   private final IntSupplier newestSecretNumber;
   private final Supplier<List<Peer>> peersByDistance;
   private final List<Revocation> unforwarded = new ArrayList<>();
@@ -62,11 +64,13 @@ public final class RevocationGossip {
       PeerContext context,
       long machineId,
       RevocationTable table,
+      RevocationCatchUp catchUp,
       IntSupplier newestSecretNumber,
       Supplier<List<Peer>> peersByDistance) {
     this.context = context;
     this.machineId = machineId;
     this.table = table;
+    this.catchUp = catchUp;
     this.newestSecretNumber = newestSecretNumber;
     this.peersByDistance = peersByDistance;
     forwarding =
@@ -86,6 +90,35 @@ public final class RevocationGossip {
         this::handleNotice,
         Message.BodyCase.REVOCATION_REQUEST,
         this::handleRequest);
+  }
+
+  /** Handles the {@code digest} in a reply of {@code peer}, which runs on another machine. */
+  public void observeDigest(long peerMachineId, Peer peer, long digest) {
+    catchUp.recordDigest(peerMachineId, peer, digest);
+    continueCatchUp();
+  }
+
+  private void continueCatchUp() {
+    RevocationCatchUp.Source source = catchUp.selectSource();
+    if (source != null) {
+      startPull(source.peer(), hasSucceeded -> catchUp.recordPull(source, hasSucceeded));
+    }
+  }
+
+  /** Does nothing while another pull is running. */
+  private void startPull(Peer source, Consumer<Boolean> callback) {
+    if (isPulling) {
+      return;
+    }
+    isPulling = true;
+    pullBuckets(
+        source,
+        /* firstBucket= */ 0,
+        hasSucceeded -> {
+          isPulling = false;
+          callback.accept(hasSucceeded);
+          continueCatchUp();
+        });
   }
 
   private void sendProbe(long delayMillis) {
@@ -138,9 +171,7 @@ public final class RevocationGossip {
       if (notice.getIsProbe()) {
         sendDigest(sender, /* isProbe= */ false);
       }
-      if (!isPulling) {
-        pullBuckets(sender, 0);
-      }
+      startPull(sender, hasSucceeded -> {});
     }
   }
 
@@ -178,9 +209,9 @@ public final class RevocationGossip {
     unforwarded.clear();
   }
 
-  private void pullBuckets(Peer source, int firstBucket) {
-    isPulling = firstBucket < RevocationTable.BUCKET_COUNT;
-    if (!isPulling) {
+  private void pullBuckets(Peer source, int firstBucket, Consumer<Boolean> callback) {
+    if (firstBucket >= RevocationTable.BUCKET_COUNT) {
+      callback.accept(true);
       return;
     }
     RevocationRequest.Builder request = RevocationRequest.newBuilder().setFirstBucket(firstBucket);
@@ -195,14 +226,15 @@ public final class RevocationGossip {
             PULL_TIMEOUT_MILLIS,
             reply -> {
               if (reply == null || reply.getRevocationReply().getNextBucket() <= firstBucket) {
-                isPulling = false;
+                callback.accept(false);
               } else {
-                addPage(source, reply.getRevocationReply(), 0);
+                addPage(source, reply.getRevocationReply(), 0, callback);
               }
             });
   }
 
-  private void addPage(Peer source, RevocationReply page, int startIndex) {
+  private void addPage(
+      Peer source, RevocationReply page, int startIndex, Consumer<Boolean> callback) {
     int endIndex = Math.min(startIndex + SIGNATURE_CHECKS_PER_TASK, page.getRevocationsCount());
     addRevocations(page.getRevocationsList().subList(startIndex, endIndex));
     if (endIndex < page.getRevocationsCount()) {
@@ -211,9 +243,9 @@ public final class RevocationGossip {
           .scheduler()
           .schedule(
               1 + context.environment().load().getDelayMillis(),
-              () -> addPage(source, page, endIndex));
+              () -> addPage(source, page, endIndex, callback));
     } else {
-      pullBuckets(source, page.getNextBucket());
+      pullBuckets(source, page.getNextBucket(), callback);
     }
   }
 

@@ -146,7 +146,7 @@ public final class RevocationTable {
   }
 
   /** Returns a number that is equal for equal tables. */
-  long getDigest() {
+  public long getDigest() {
     return Arrays.stream(bucketDigests).sum();
   }
 

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Permission;
 import org.quorate.api.Principal;
@@ -23,6 +26,7 @@ import org.quorate.protocol.wire.RevocationReply;
 import org.quorate.protocol.wire.RouteRequest;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.DatagramSettings;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -94,29 +98,64 @@ class RevocationScenarioTest extends Scenario {
     assertThat(rejections).hasSize(3).containsOnly(Cause.REVOKED);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "offline-node-accepts-revoked-member",
-      withExceptions = KnownBugError.class)
-  void returningNodeSendsNoRecordToRevokedMember() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningNodeSendsNoRecordToRevokedMember(boolean isRestarted) {
     startCluster(3);
     SimulatedClient member = cluster.addClient(createMember("ada", ISSUED_MILLIS));
     member.readSnapshot(List.of(KEY));
-    nodeC.crash();
+    cluster.isolatePeers(List.of(nodeC));
     revokeSubjects(nodeA, List.of("ada"));
-    runSeconds(2);
+    runSeconds(isRestarted ? 2 : REVOCATION_BOUND_SECONDS);
+    removeNetworkFaults();
     dropMessages(
         Messages.matchMessage(
             message -> message.hasRevocationRequest() || message.hasRevocationNotice()));
-    nodeC.start();
+    if (isRestarted) {
+      nodeC.restart();
+    }
     runSeconds(20);
     List<Envelope> replies =
         watchMessages(Messages.READ_REPLY.and(Messages.matchRecipients(member)));
 
     assertUnreadable(member);
 
-    assertThat(replies).allMatch(Messages.matchSenders(nodeC));
-    KnownBugError.throwIf(!replies.isEmpty());
+    assertThat(replies).isEmpty();
+  }
+
+  @Test
+  @Tag("slow")
+  void idleSiblingsKeepServingMembers() {
+    cluster = SimulatedCluster.startNodes(1, createSettings());
+    cluster.addMachine(16);
+    cluster.addMachine(16);
+    runSeconds(600);
+
+    for (int index = 0; index < 30; index++) {
+      assertThat(collectRejections(createMember("ada", ISSUED_MILLIS))).isEmpty();
+      runSeconds(20);
+    }
+
+    assertThat(cluster.sumCounters()).doesNotContainKey("credential_rejections");
+  }
+
+  /** Only B has the revocation, and the lost owner is the one that the revoker reached. */
+  @Test
+  void servesValidMemberAfterRestartOfAllNodesWithLostMinority() {
+    startCluster(3);
+    nodeC.crash();
+    revokeSubjects(nodeA, List.of("ada"));
+    runSeconds(2);
+    nodeA.crash();
+    nodeB.restart();
+    nodeC.start();
+    runSeconds(SETTLE_BOUND.toSeconds());
+
+    SimulatedClient member = cluster.addClient(createMember("bo", ISSUED_MILLIS));
+
+    assertThat(member.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(1, "10"));
+    assertThat(collectRejections(createMember("ada", ISSUED_MILLIS)))
+        .containsExactly(Cause.REVOKED, Cause.REVOKED);
   }
 
   /** The client has been served by the other nodes since they stored the revocation. */
