@@ -55,11 +55,8 @@ class AppendLoadScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "put-starves-on-large-ledger", withExceptions = KnownBugError.class)
   void putCommitsOnLargeLedger() {
-    List<Call> puts = putBesideAppends(/* ledgerBytes= */ 2_000);
-
-    KnownBugError.throwIf(countTimeouts(puts) > 0);
+    putBesideAppends(/* ledgerBytes= */ 2_000).forEach(Scenario::assertCommitted);
   }
 
   @Test

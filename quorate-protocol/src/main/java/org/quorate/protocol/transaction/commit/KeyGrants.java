@@ -89,6 +89,11 @@ final class KeyGrants {
     return newestLacksValue;
   }
 
+  /** Returns whether {@link #findRecord} may need the value, to apply an update to it. */
+  boolean hasSharedPredecessor() {
+    return Iterables.any(predecessorsByAttempt.values(), RecordLock::isShared);
+  }
+
   /** Returns whether {@code vote} is a grant whose predecessors all have a known outcome. */
   boolean isEffective(Vote vote) {
     return LockRound.isGrant(vote) && countUndecided(vote) == 0;

@@ -180,7 +180,7 @@ final class ReadRound extends LockRound {
     grants.addValue(plan.knownRecords().getOrDefault(vote.getKey(), Record.getDefaultInstance()));
     if (vote.getOmittedValueBytes() > 0
         && grants.lacksValue()
-        && plan.needsValue(vote.getKey())
+        && (plan.needsValue(vote.getKey()) || grants.hasSharedPredecessor())
         && attempt.getListener().admitValue(vote.getKey(), vote.getOmittedValueBytes())) {
       downloads.addSource(
           sender,
