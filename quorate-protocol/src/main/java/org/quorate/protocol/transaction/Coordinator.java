@@ -62,6 +62,7 @@ public final class Coordinator {
   private final BoundIds ids;
   private final ForeignIds foreignIds;
   private final Map<TransactionId, TransactionCall> firstCalls = new HashMap<>();
+  private final UnfinishedAborts unfinishedAborts;
   private final WatchRegistry watches;
   private final PageSources pageSources;
   private boolean isExemptFromShedding;
@@ -74,6 +75,7 @@ public final class Coordinator {
     this.watches = new WatchRegistry(context.routes().getLayout());
     this.ids = new BoundIds(context, idScope);
     this.foreignIds = new ForeignIds(idScope);
+    this.unfinishedAborts = new UnfinishedAborts(context);
   }
 
   IdScope getIdScope() {
@@ -404,6 +406,8 @@ public final class Coordinator {
         new TransactionCall(context, id, isFirstUse, timeoutMillis, observedBody, onResult);
     int rank = computeSheddingRank(Arrays.hashCode(id.toByteArray()));
     call.setAdmission(new Admission(context, rank, timeoutMillis));
+    unfinishedAborts.removeId(id);
+    call.setUnfinishedAbortListener(() -> unfinishedAborts.addId(id));
     TransactionCall firstCall = isFirstUse ? firstCalls.put(id, call) : firstCalls.remove(id);
     if (firstCall != null) {
       firstCall.markShared();

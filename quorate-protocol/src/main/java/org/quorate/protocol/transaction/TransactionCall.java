@@ -86,6 +86,7 @@ final class TransactionCall implements Attempt.Listener {
   private boolean isRetryDeadlineExceeded;
 
   private Timer deadlineTimer = Timer.NONE;
+  private Runnable onUnfinishedAbort = () -> {};
 
   TransactionCall(
       PeerContext context,
@@ -118,6 +119,11 @@ final class TransactionCall implements Attempt.Listener {
   /** Records that another call of this client uses the same ID. */
   void markShared() {
     isOnlyUse = false;
+  }
+
+  /** Makes {@code listener} run before an unknown result, if the call has failed to abort its ID. */
+  void setUnfinishedAbortListener(Runnable listener) {
+    onUnfinishedAbort = listener;
   }
 
   CallState getState() {
@@ -663,6 +669,11 @@ final class TransactionCall implements Attempt.Listener {
   private void finishCall(TransactionResult result) {
     if (state == CallState.FINISHED) {
       return;
+    }
+    if (result instanceof TransactionResult.Unknown
+        && (refusal instanceof TransactionResult.Refused
+            || (state == CallState.NEW && !body.keepsIdOpen()))) {
+      onUnfinishedAbort.run();
     }
     setState(CallState.FINISHED);
     if (result instanceof TransactionResult.Expired) {

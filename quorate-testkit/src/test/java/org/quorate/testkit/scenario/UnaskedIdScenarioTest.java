@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
@@ -15,14 +18,15 @@ import org.quorate.testkit.simulation.network.LinkModel;
 
 /** An unknown ID gets a stored outcome within the bound, although nobody resolves it. */
 class UnaskedIdScenarioTest extends MemberScenario {
-  @Test
-  @ExpectedToFail(value = "unknown-id-never-settles-unasked", withExceptions = KnownBugError.class)
-  void settlesIdWhoseLockRequestsWereLost() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 25, 600})
+  void settlesIdWhoseLockRequestsWereLost(int outageSeconds) {
     startCluster(3);
     SimulatedClient client = addClient();
     dropMessages(Messages.matchSenders(client));
     Call call = startCommit(client, client.createPortableTransactionId(), createCheckedPut("9"));
     assertUnknown(call);
+    runSeconds(outageSeconds);
 
     removeNetworkFaults();
 
@@ -30,9 +34,50 @@ class UnaskedIdScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "timeout-before-delegation-leaves-id-open",
-      withExceptions = KnownBugError.class)
+  void settlesIdOfClientThatWasNeverConnected() {
+    startCluster(3);
+    TransactionId id = addClient().createPortableTransactionId();
+    SimulatedClient client = cluster.addClient();
+    dropMessages(Messages.matchSenders(client));
+    assertUnknown(startCommit(client, id, createCheckedPut("9")));
+
+    removeNetworkFaults();
+
+    assertAbortedWithinBound(id);
+  }
+
+  /** The retry starts before the first client would abort the ID, and runs until after that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsRetryOfUnknownId(boolean isOnSameClient) {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    SimulatedClient retrier = isOnSameClient ? client : addClient();
+    dropMessages(Messages.matchSenders(client));
+    Call call = startCommit(client, client.createPortableTransactionId(), createCheckedPut("9"));
+    assertUnknown(call);
+    removeNetworkFaults();
+    runSeconds(15);
+
+    Call retry =
+        startTransaction(
+            retrier,
+            call.id(),
+            transaction ->
+                transaction.read(
+                    List.of(KEY),
+                    records ->
+                        retrier
+                            .getSession()
+                            .getContext()
+                            .schedule(8_000, () -> transaction.commit(createBlindPut("9"))),
+                    () -> {}));
+
+    assertCommitted(retry);
+    verifyRecord(2, "9");
+  }
+
+  @Test
   void settlesIdWhoseCallTimedOutDuringSelectionOfDelegate() {
     startCluster(3);
     SimulatedClient member = cluster.addClient(createMember("ada", "read,own:slot/*"));
@@ -54,10 +99,7 @@ class UnaskedIdScenarioTest extends MemberScenario {
 
   private void assertAbortedWithinBound(TransactionId id) {
     cluster.runFor(SETTLE_BOUND);
-    Outcome outcome = addClient().startPeekOutcome(id).awaitResult();
 
-    assertThat(resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
-    KnownBugError.throwIf(outcome == Outcome.UNKNOWN);
-    assertThat(outcome).isEqualTo(Outcome.ABORTED);
+    assertThat(addClient().startPeekOutcome(id).awaitResult()).isEqualTo(Outcome.ABORTED);
   }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.quorate.api.TransactionId;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
@@ -26,19 +27,62 @@ public final class ReceiptAbort {
    */
   public static void abortRefusedId(
       PeerContext context, TransactionId id, int recoveryDelayMillis, long abandonedAttemptNonce) {
-    ByteString transactionId = ByteString.copyFrom(id.toByteArray());
+    runAttempt(
+        context,
+        id,
+        recoveryDelayMillis,
+        abandonedAttemptNonce,
+        /* isUnprompted= */ false,
+        isSettled -> {});
+  }
+
+  /**
+   * Aborts {@code id} unless the owners have recently heard from one of its calls.
+   *
+   * @param onEnd gets whether the ID has a receipt or has expired
+   */
+  public static void abortSilentId(
+      PeerContext context, TransactionId id, int recoveryDelayMillis, Consumer<Boolean> onEnd) {
+    runAttempt(
+        context,
+        id,
+        recoveryDelayMillis,
+        /* abandonedAttemptNonce= */ 0,
+        /* isUnprompted= */ true,
+        onEnd);
+  }
+
+  private static void runAttempt(
+      PeerContext context,
+      TransactionId id,
+      int recoveryDelayMillis,
+      long abandonedAttemptNonce,
+      boolean isUnprompted,
+      Consumer<Boolean> onEnd) {
     AtomicReference<Timer> attempt = new AtomicReference<>(Timer.NONE);
     Timer timeout =
-        context.schedule(LOCK_EXPIRY_MILLIS, () -> requireNonNull(attempt.get()).cancel());
+        context.schedule(
+            LOCK_EXPIRY_MILLIS,
+            () -> {
+              requireNonNull(attempt.get()).cancel();
+              onEnd.accept(false);
+            });
     attempt.set(
         startAttempt(
             context,
-            transactionId,
+            ByteString.copyFrom(id.toByteArray()),
             recoveryDelayMillis,
             abandonedAttemptNonce,
-            /* isUnprompted= */ false,
+            isUnprompted,
             /* isRepeated= */ false,
-            (outcome, failure) -> timeout.cancel()));
+            (outcome, failure) -> {
+              timeout.cancel();
+              onEnd.accept(
+                  Records.isCommit(outcome.getDecision())
+                      || outcome.hasReceiptAborted()
+                      || outcome.getExpired()
+                      || failure.kind() == AttemptFailure.Kind.EXPIRED);
+            }));
   }
 
   /**
