@@ -78,6 +78,8 @@ class LostShardScenarioTest extends ShardedScenario {
       startTransaction(client, id, createReadAndCommit(KEY, createBlindPut("0")));
     }
     awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
+    // A client with a stale route finishes its read one lookup later.
+    waitUntil(() -> victims.stream().allMatch(SimulatedNode::isPaused));
     cluster.runFor(Duration.ofMillis(100));
     client.crash();
     long crashMillis = cluster.getQueue().getMillis();

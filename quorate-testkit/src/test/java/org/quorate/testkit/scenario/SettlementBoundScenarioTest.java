@@ -6,14 +6,17 @@ import static org.quorate.testkit.scenario.Messages.VOTES;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -32,6 +35,7 @@ import org.quorate.testkit.simulation.network.LinkModel;
 class SettlementBoundScenarioTest extends ShardedScenario {
   private static final int ORPHAN_COUNT = 20;
   private static final int LOAD_COUNT = 5_000;
+  private static final int MAX_LOAD_COUNT = 7_000;
 
   /** The last 3 s of the load, beside which the vanishing client starts more transactions. */
   private static final int LATE_ORPHAN_LOAD_COUNT = 600;
@@ -71,7 +75,7 @@ class SettlementBoundScenarioTest extends ShardedScenario {
 
     assertThat(loadIds).hasSizeGreaterThan(LOAD_COUNT / 5);
     assertThat(orphans).hasSizeGreaterThan(ORPHAN_COUNT);
-    assertThat(countLateIds(Stream.concat(orphans.stream(), loadIds.stream()).toList())).isZero();
+    assertThat(countLateIds(Iterables.concat(orphans, loadIds))).isZero();
   }
 
   @Test
@@ -101,10 +105,11 @@ class SettlementBoundScenarioTest extends ShardedScenario {
 
   /** The IDs of the load count too, because a client can vanish before it reports its result. */
   private long countLateOrphansAfterLoad(BiConsumer<TransactionContext, String> finish) {
-    List<TransactionId> ids = new ArrayList<>(leaveOrphansAfterLoad(/* cpuSlowdown= */ 0, finish));
+    List<TransactionId> orphans = leaveOrphansAfterLoad(/* cpuSlowdown= */ 0, finish);
+    // The last reads of the load may end after those of the orphans.
+    long lateCount = countLateIds(Iterables.concat(orphans, loadIds));
     assertThat(loadIds).hasSize(LOAD_COUNT);
-    ids.addAll(loadIds);
-    return countLateIds(ids);
+    return lateCount;
   }
 
   /** Runs 200 transactions a second that read a key and then call {@code finish}, for 25 s. */
@@ -133,7 +138,15 @@ class SettlementBoundScenarioTest extends ShardedScenario {
                   message.getLockRequest().getAbortsTransaction() || message.hasRegisterRequest());
       dropMessages(isAbort.and(Messages.FROM_NODE.negate()));
     }
-    for (int index = 0; index < LOAD_COUNT; index++) {
+    // Admission closes for seconds at a time, so the load may have to last up to 10 s longer.
+    BooleanSupplier needsAdmissions =
+        () ->
+            locksOrphansFirst
+                && !dropsClientAborts
+                && (loadIds.size() <= LOAD_COUNT / 5 || orphans.size() == ORPHAN_COUNT);
+    for (int index = 0;
+        index < LOAD_COUNT || (index < MAX_LOAD_COUNT && needsAdmissions.getAsBoolean());
+        index++) {
       String key = "load/" + index;
       SimulatedClient client = clients.next();
       TransactionId id = createIdInShard(client, shard);
@@ -241,9 +254,9 @@ class SettlementBoundScenarioTest extends ShardedScenario {
   }
 
   /** Returns how many of {@code ids} have no outcome after {@link #SETTLE_BOUND}. */
-  private long countLateIds(List<TransactionId> ids) {
+  private long countLateIds(Iterable<TransactionId> ids) {
     cluster.runFor(SETTLE_BOUND);
-    return ids.stream()
+    return Streams.stream(ids)
         .filter(
             id ->
                 cluster.getDecisionOwners(id).stream()
