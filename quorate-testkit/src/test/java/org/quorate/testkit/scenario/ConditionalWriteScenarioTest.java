@@ -112,6 +112,18 @@ class ConditionalWriteScenarioTest extends Scenario {
   }
 
   @Test
+  void freesLocksOfLiveCoordinatorWhoseSecondRoundIsLost() {
+    MessageRule secondRound =
+        dropMessages(CHANGE.or(Messages.BALLOT_ZERO).and(matchSenders(coordinator)));
+    SimulatedClient waiter = addClient();
+    waiter.setTimeout(Duration.ofSeconds(4));
+    startCommit(coordinator, createBlindPut("7"));
+    awaitMatches(secondRound, 1);
+
+    assertCommitted(startCommit(waiter, createBlindPut("9")));
+  }
+
+  @Test
   void keepsCommitThatOnlyWaiterHasProven() {
     SimulatedClient waiter = addClient();
     dropMessages(Messages.ANNOUNCEMENT.or(Messages.OUTCOME).or(Messages.RECOVERY));

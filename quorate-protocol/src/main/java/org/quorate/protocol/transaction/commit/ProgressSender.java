@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction.commit;
 
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
@@ -12,7 +13,7 @@ final class ProgressSender {
   private final Attempt attempt;
   private Timer timer = Timer.NONE;
 
-  /** True while a message waits for the attempt's first vote. */
+  /** True while a message waits for a vote. */
   private boolean isDue;
 
   ProgressSender(PeerContext context, Attempt attempt) {
@@ -48,7 +49,7 @@ final class ProgressSender {
     }
     AttemptOwners owners = attempt.getOwners();
     // R11: owners that have granted nothing may be too far behind even to reject the attempt.
-    isDue = !owners.hasVoter();
+    isDue = !owners.hasVoter() || hasUndeliveredWrites(round, writes);
     if (isDue) {
       return;
     }
@@ -62,5 +63,13 @@ final class ProgressSender {
       }
     }
     restartTimer();
+  }
+
+  /** A path that drops only large datagrams would otherwise keep the locks until the timeout. */
+  private static boolean hasUndeliveredWrites(LockRound round, @Nullable WritePhase writes) {
+    return writes != null
+        && writes.getWriteSet().hasOnlyInlineChanges()
+        && !round.hasVote()
+        && round.getSendCount() > 1;
   }
 }

@@ -137,6 +137,10 @@ public final class WriteSet {
     return inlineKeys.contains(key);
   }
 
+  boolean hasOnlyInlineChanges() {
+    return inlineKeys.containsAll(changes.keySet());
+  }
+
   /** Returns whether no condition can wait for another attempt. */
   boolean isReadLocked() {
     return Iterables.all(
