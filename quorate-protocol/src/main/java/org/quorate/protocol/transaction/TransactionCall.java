@@ -121,7 +121,9 @@ final class TransactionCall implements Attempt.Listener {
     isOnlyUse = false;
   }
 
-  /** Makes {@code listener} run before an unknown result, if the call has failed to abort its ID. */
+  /**
+   * Makes {@code listener} run before an unknown result, if the call has failed to abort its ID.
+   */
   void setUnfinishedAbortListener(Runnable listener) {
     onUnfinishedAbort = listener;
   }
