@@ -6,9 +6,12 @@ import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -99,17 +102,24 @@ class LongOutageScenarioTest extends Scenario {
   void movesShardsOnlyBackWhileNodesReturn(Outage outage, int victimCount) {
     // Returning owners stay newcomers for longer in an older network, so its age is fixed.
     Map<Long, List<SimulatedNode>> originalOwners =
-        runOutageAndReturn(outage, victimCount, Duration.ofMillis(102_632));
+        runOutageAndReturn(
+            outage,
+            () -> List.of(cluster.getNodes().subList(40 - victimCount, 40)),
+            Duration.ofMillis(102_632));
 
     assertThat(foreignCopies).isEmpty();
     assertThat(getOwnersByShard()).isEqualTo(originalOwners);
   }
 
+  /** Four owners of one shard are replaced, and as newcomers they may not regain its majority. */
   @Test
   @ExpectedToFail(value = "slow-repair-tails", withExceptions = KnownBugError.class)
   void movesShardsBackInOlderNetwork() {
     Map<Long, List<SimulatedNode>> originalOwners =
-        runOutageAndReturn(Outage.PARTITION, 12, Duration.ofMinutes(5));
+        runOutageAndReturn(
+            Outage.PARTITION,
+            () -> Lists.partition(cluster.getOwners(KEY).subList(0, 4), 2),
+            Duration.ofMinutes(5));
     boolean isLate = !getOwnersByShard().equals(originalOwners);
 
     assertThat(
@@ -121,18 +131,24 @@ class LongOutageScenarioTest extends Scenario {
     KnownBugError.throwIf(isLate || !foreignCopies.isEmpty());
   }
 
-  /** Ends 75 s after the victims' return, and returns the owners from before the outage. */
+  /**
+   * Takes one group of victims down every 45 s. Ends 75 s after their return, and returns the
+   * owners from before the outage.
+   */
   private Map<Long, List<SimulatedNode>> runOutageAndReturn(
-      Outage outage, int victimCount, Duration networkAge) {
+      Outage outage, Supplier<List<List<SimulatedNode>>> victimGroups, Duration networkAge) {
     startCluster(40, createSettings().withGenesis(genesis -> genesis.setEligibilityMillis(30_000)));
     cluster.runFor(networkAge.minusMillis(cluster.getQueue().getMillis()));
     Map<Long, List<SimulatedNode>> originalOwners = getOwnersByShard();
-    List<SimulatedNode> victims = cluster.getNodes().subList(40 - victimCount, 40);
-    switch (outage) {
-      case PARTITION -> cluster.isolatePeers(victims);
-      case POWER_CUT -> victims.forEach(SimulatedNode::crash);
+    List<SimulatedNode> victims = new ArrayList<>();
+    for (List<SimulatedNode> group : victimGroups.get()) {
+      victims.addAll(group);
+      switch (outage) {
+        case PARTITION -> cluster.isolatePeers(group);
+        case POWER_CUT -> group.forEach(SimulatedNode::crash);
+      }
+      runSeconds(45);
     }
-    runSeconds(45);
     Map<Long, List<SimulatedNode>> substitutes = getOwnersByShard();
     foreignCopies =
         watchMessages(
