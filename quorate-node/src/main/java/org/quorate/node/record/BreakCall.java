@@ -53,6 +53,9 @@ final class BreakCall extends QuorumCall<BreakReply> {
     if (isStalled()) {
       close();
       onStall.run();
+    } else {
+      // Single retransmissions that are lost in turn would exceed the bound on a break.
+      sendDuplicates();
     }
   }
 }
