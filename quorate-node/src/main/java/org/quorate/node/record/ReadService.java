@@ -74,7 +74,7 @@ final class ReadService {
         continue;
       }
       if (entry.getKey().equals(Keys.FLOOR_KEY)) {
-        answerFloorRequest(sender, message, replica, position);
+        answerFloorRequest(sender, message, replica);
         continue;
       }
       LiveRow row = context.rows().getRow(entry.getKey());
@@ -100,12 +100,12 @@ final class ReadService {
   }
 
   /** The floor lags behind the clock, so that no sender can fail the checks that are in time. */
-  private void answerFloorRequest(Peer sender, Message message, Replica replica, long position) {
+  private void answerFloorRequest(Peer sender, Message message, Replica replica) {
     long maxFloor = context.peer().clock().getTimestamp() - FloorCheck.LAG_MILLIS * 1_000;
-    context
-        .readMarks()
-        .raiseMark(position, Math.min(message.getReadRequest().getTimestamp(), maxFloor));
-    long floor = context.readMarks().getMark(position);
+    long floor =
+        context
+            .readMarks()
+            .raiseAppendFloor(Math.min(message.getReadRequest().getTimestamp(), maxFloor));
     ReadReply.Entry.Builder answer =
         ReadReply.Entry.newBuilder()
             .setVoter(replica.getVoter())

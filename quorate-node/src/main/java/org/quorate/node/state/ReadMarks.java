@@ -24,6 +24,7 @@ public final class ReadMarks {
   private final long boundAtStart;
   private long floor;
   private long raisedFloor;
+  private long appendFloor;
   private long highestMark;
   private long writtenBound;
   private long durableBound;
@@ -80,6 +81,16 @@ public final class ReadMarks {
     raisedFloor = Math.max(raisedFloor, timestamp);
     floor = Math.max(floor, timestamp);
     extendBound(timestamp);
+  }
+
+  /**
+   * Raises the floor of {@code FloorCheck} to {@code timestamp}, and returns it. Handoffs and
+   * restarts carry it like a mark, but evicted marks do not raise it.
+   */
+  public long raiseAppendFloor(long timestamp) {
+    appendFloor = Math.max(appendFloor, timestamp);
+    extendBound(timestamp);
+    return Math.max(appendFloor, raisedFloor);
   }
 
   /** Makes handoffs and restarts carry {@code timestamp}, without raising any key's mark yet. */

@@ -31,7 +31,6 @@ class AppendLoadScenarioTest extends Scenario {
   private SimulatedClient nearClient;
 
   @Test
-  @ExpectedToFail(value = "unrelated-reads-time-out-appends", withExceptions = KnownBugError.class)
   void appendsCommitBesideReadsOfDistinctKeys() {
     startClients(Duration.ofMillis(150));
     Random random = cluster.createRandom();
@@ -46,7 +45,7 @@ class AppendLoadScenarioTest extends Scenario {
       cluster.runFor(Duration.ofSeconds(1).dividedBy(72));
     }
 
-    KnownBugError.throwIf(countTimeouts(appends) > 0);
+    appends.forEach(Scenario::assertCommitted);
   }
 
   @Test
@@ -130,18 +129,5 @@ class AppendLoadScenarioTest extends Scenario {
         .limit(ledgerCount)
         .mapToObj(LEDGERS::get)
         .toList();
-  }
-
-  /** Fails unless each call has committed or has timed out. */
-  private static long countTimeouts(List<Call> calls) {
-    long timeoutCount =
-        calls.stream()
-            .filter(
-                call ->
-                    isRefused(call, RefusalReason.CONFLICT)
-                        || isRefused(call, RefusalReason.UNAVAILABLE))
-            .count();
-    assertThat(countCommits(calls) + timeoutCount).isEqualTo(calls.size());
-    return timeoutCount;
   }
 }
