@@ -12,7 +12,7 @@ its own quorum at the other owners. So there was no floor while one node was dow
 
 ## Decision: one register that the passed append checks
 
-The floor is one timestamp, stored as the read mark of a reserved key. An attempt that follows a waiting append takes four steps.
+The floor is one timestamp, which the owners of a reserved key store. An attempt that follows a waiting append takes four steps.
 
 1. It probes the floor. If that fails, it waits as before, so the floor's shard stops no transaction that would commit without it.
 2. It announces a check in its locks.

@@ -1,9 +1,11 @@
 # Freeing the records of a commit whose other shard is lost
 
+[Conditional writes](conditional-writes.md) have replaced this design.
+
 **Problem.** An attempt in flight when one of its record shards was lost [locked its other records](bugs/undelivered-commit-locks-healthy-records.md) until that shard returned.
 That caused most [failed bookings](failure-containment.md) of `regional`.
 
-**Choice.** Everybody who has its accepts renounces the proof, and a recovery abandons it. See [the rules](../docs/protocol/attempt-recovery.md#when-a-records-shard-has-no-quorum).
+**Choice.** Everybody who has its accepts renounces the proof, and a recovery abandons it.
 
 ## Options
 

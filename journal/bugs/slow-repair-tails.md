@@ -8,4 +8,4 @@
 
 **Fix to try.** Exempting the original owners gave four sleeping laptops a majority, and was dropped. Exempt those whose outage was short.
 
-**Test.** `LongOutageScenarioTest#movesShardsBackInOlderNetwork` is expected to fail. It covers the second case.
+**Test.** `LongOutageScenarioTest#movesShardsBackInOlderNetwork` is expected to fail. It covers the second case with any seed, because it replaces four owners of one shard before they return.
