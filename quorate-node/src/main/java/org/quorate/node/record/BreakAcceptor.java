@@ -16,6 +16,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.wire.BreakReply;
 import org.quorate.protocol.wire.BreakRequest;
@@ -110,6 +111,28 @@ final class BreakAcceptor {
     }
     List<BrokenLock> listed = new ArrayList<>(row.getRecord().getBrokenLocksList());
     row.getLocks().forEach(lock -> listed.addAll(lock.listKnownBreaks()));
+    restoreBreaks(row, listed);
+  }
+
+  /**
+   * Does the same for the breaks that this node's stored proposals list. An earlier release may
+   * have committed such a rival with a write that only lost owners had.
+   */
+  void restoreProposedBreaks(Replica replica, LiveRow row) {
+    if (!replica.getConfiguration().hasPendingRevival()) {
+      return;
+    }
+    restoreBreaks(
+        row,
+        context.rows().getPendingRows(0, Shards.POSITION_LIMIT).stream()
+            .flatMap(pending -> pending.getRegisters().stream())
+            .flatMap(register -> register.getWritesList().stream())
+            .filter(write -> write.getKey().equals(row.getKey()))
+            .flatMap(write -> write.getChange().getBrokenLocksList().stream())
+            .collect(ImmutableList.toImmutableList()));
+  }
+
+  private void restoreBreaks(LiveRow row, List<BrokenLock> listed) {
     for (BrokenLock lock : listed) {
       RecordLock held = row.getLock(lock.getAttemptId());
       if (held != null && held.hasChange()) {

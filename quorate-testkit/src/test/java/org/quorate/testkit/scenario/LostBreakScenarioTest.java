@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
@@ -27,7 +26,6 @@ import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -164,11 +162,9 @@ class LostBreakScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "revival-prefers-broken-orphan", withExceptions = KnownBugError.class)
   void revivalKeepsRivalWhoseWriteFollowsOrphanWrite() {
-    List<@Nullable String> values = reviveWithUndeliveredRival(/* isOrphanFirst= */ true);
-    KnownBugError.throwIf(values.equals(Arrays.asList("7", null, "7")));
-    assertThat(values).containsExactly("rival", "rival", null);
+    assertThat(reviveWithUndeliveredRival(/* isOrphanFirst= */ true))
+        .containsExactly("rival", "rival", null);
   }
 
   /**
@@ -194,8 +190,9 @@ class LostBreakScenarioTest extends MemberScenario {
     String firstKey = isOrphanFirst ? ORPHAN_KEY : rivalKey;
     waitUntil(
         () ->
-            Stream.of(nodeA, nodeB)
-                .anyMatch(node -> NodeState.getStoredRecord(node, firstKey).getVersion() > 0));
+            cluster.sumCounters().containsKey("broken_commits_abandoned")
+                || Stream.of(nodeA, nodeB)
+                    .anyMatch(node -> NodeState.getStoredRecord(node, firstKey).getVersion() > 0));
     laterWrites.remove();
     revival.awaitResult();
     return Arrays.asList(readValue(KEY), readValue(rivalKey), readValue(ORPHAN_KEY));
