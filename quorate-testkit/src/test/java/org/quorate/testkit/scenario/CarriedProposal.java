@@ -30,10 +30,11 @@ final class CarriedProposal implements MessageObserver {
   private final UnaryOperator<KeyChange> writeEditor;
   private long attemptId;
 
-  private CarriedProposal(SimulatedCluster cluster, UnaryOperator<KeyChange> writeEditor) {
+  private CarriedProposal(
+      SimulatedCluster cluster, SimulatedClient injector, UnaryOperator<KeyChange> writeEditor) {
     this.writeEditor = writeEditor;
     this.cluster = cluster;
-    this.injector = cluster.addClient();
+    this.injector = injector;
   }
 
   /** Replaces the next such proposal, whose keys must all be read-locked. */
@@ -42,7 +43,13 @@ final class CarriedProposal implements MessageObserver {
   }
 
   static void replaceNextProposal(SimulatedCluster cluster, UnaryOperator<KeyChange> writeEditor) {
-    CarriedProposal replacement = new CarriedProposal(cluster, writeEditor);
+    replaceNextProposal(cluster, cluster.addClient(), writeEditor);
+  }
+
+  /** {@code injector} sends the replacement, and gets the accepts. */
+  static void replaceNextProposal(
+      SimulatedCluster cluster, SimulatedClient injector, UnaryOperator<KeyChange> writeEditor) {
+    CarriedProposal replacement = new CarriedProposal(cluster, injector, writeEditor);
     cluster.getNetwork().addObserver(replacement);
     cluster.dropMessages(envelope -> replacement.isReplaced(envelope.message()));
   }

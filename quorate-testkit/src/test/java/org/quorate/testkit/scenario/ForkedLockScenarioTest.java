@@ -141,17 +141,26 @@ class ForkedLockScenarioTest extends ForkScenario {
 
   /** The partition ends in the second phase of a recovery, or in the delivery of its writes. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void recoveryOnForkOverwritesNoRecordOfChosenChain(boolean endsInDelivery) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void recoveryOnForkOverwritesNoRecordOfChosenChain(boolean isCarried, boolean endsInDelivery) {
     startForkAtVersionFour(7, /* forkHandoffCount= */ 1);
     Predicate<Envelope> toFork = matchRecipients(nodeA, nodeB);
-    dropMessages(CHANGE.and(FROM_NODE.negate()).and(toFork).or(ANNOUNCEMENT.and(toFork)));
+    dropMessages(ANNOUNCEMENT.or(matchMessage(Message::hasRegisterCopy)).and(toFork));
+    dropMessages(REGISTER_REPLY.and(matchRecipients(forkClient)));
+    if (isCarried) {
+      dropMessages(CHANGE.and(FROM_NODE.negate()).and(toFork));
+      CarriedProposal.replaceNextProposal(cluster, forkClient, write -> write);
+    }
     Predicate<Envelope> lastStep =
         FROM_NODE.and(endsInDelivery ? LOCK_REQUEST : REGISTER_REQUEST.and(PREPARE.negate()));
     dropMessages(lastStep.and(toFork));
-    List<Envelope> accepts = watchMessages(REGISTER_REPLY.and(matchRecipients(forkClient)));
+    List<Envelope> accepts =
+        watchMessages(
+            matchMessage(
+                message ->
+                    Records.isCommit(message.getRegisterReply().getRegister().getAccepted())));
     Call call = startTransaction(forkClient, createReadAndCommit(KEY, createPutAfterFork()));
-    waitUntil(() -> accepts.size() >= 2);
+    waitUntil(() -> accepts.stream().map(Envelope::sender).distinct().count() == 2);
     cluster.isolatePeers(List.of(forkClient));
     awaitMessage(lastStep);
 

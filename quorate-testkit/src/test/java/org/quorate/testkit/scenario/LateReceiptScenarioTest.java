@@ -50,6 +50,7 @@ class LateReceiptScenarioTest extends ShardedScenario {
     receiptLocks.release();
     client.resume();
     runSeconds(2);
+    assertThat(NodeState.getCount(client, "read_rounds_repeated")).isPositive();
     removeNetworkFaults();
     runSeconds(60);
 
