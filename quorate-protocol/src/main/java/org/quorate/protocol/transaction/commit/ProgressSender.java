@@ -66,10 +66,12 @@ final class ProgressSender {
   }
 
   /** A path that drops only large datagrams would otherwise keep the locks until the timeout. */
-  private static boolean hasUndeliveredWrites(LockRound round, @Nullable WritePhase writes) {
+  private boolean hasUndeliveredWrites(LockRound round, @Nullable WritePhase writes) {
     return writes != null
         && writes.getWriteSet().hasOnlyInlineChanges()
         && !round.hasVote()
-        && round.getSendCount() > 1;
+        && round.getSendCount() > 1
+        // R11: overloaded owners are only slow, and a recovery would add to their work.
+        && !context.requester().hasRecentOverload();
   }
 }
