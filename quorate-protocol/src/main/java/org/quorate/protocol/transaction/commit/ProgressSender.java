@@ -9,6 +9,9 @@ import org.quorate.protocol.wire.Progress;
 
 /** Shows the decision owners that the coordinator of an attempt is alive. */
 final class ProgressSender {
+  /** A recovery abandons an attempt with unmet conditions, so a loss burst must not cause one. */
+  private static final int MAX_UNANSWERED_SEND_COUNT = 3;
+
   private final PeerContext context;
   private final Attempt attempt;
   private Timer timer = Timer.NONE;
@@ -70,7 +73,7 @@ final class ProgressSender {
     return writes != null
         && writes.getWriteSet().hasOnlyInlineChanges()
         && !round.hasVote()
-        && round.getSendCount() > 1
+        && round.getSendCount() > MAX_UNANSWERED_SEND_COUNT
         // R11: overloaded owners are only slow, and a recovery would add to their work.
         && !context.requester().hasRecentOverload();
   }
