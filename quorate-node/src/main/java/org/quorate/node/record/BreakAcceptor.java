@@ -115,13 +115,10 @@ final class BreakAcceptor {
   }
 
   /**
-   * Does the same for the breaks that this node's stored proposals list. An earlier release may
-   * have committed such a rival with a write that only lost owners had.
+   * Does the same, in a closed shard, for the breaks that this node's stored proposals list. An
+   * earlier release may have committed such a rival with a write that only lost owners had.
    */
-  void restoreProposedBreaks(Replica replica, LiveRow row) {
-    if (!replica.getConfiguration().hasPendingRevival()) {
-      return;
-    }
+  void restoreProposedBreaks(LiveRow row) {
     restoreBreaks(
         row,
         context.rows().getPendingRows(0, Shards.POSITION_LIMIT).stream()

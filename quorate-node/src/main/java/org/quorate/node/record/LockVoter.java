@@ -120,8 +120,9 @@ final class LockVoter {
       LockRequest.Entry entry,
       QueueState queue) {
     breaks.restoreLostBreaks(replica, row);
-    if (entry.getMode() == LockRequest.Mode.WRITE) {
-      breaks.restoreProposedBreaks(replica, row);
+    if (entry.getMode() == LockRequest.Mode.WRITE
+        && replica.getConfiguration().hasPendingRevival()) {
+      breaks.restoreProposedBreaks(row);
     }
     RecordLock stored = row.getLock(request.getAttemptId());
     if (stored != null && !stored.hasChange() && entry.getMode() == LockRequest.Mode.VOTE) {
