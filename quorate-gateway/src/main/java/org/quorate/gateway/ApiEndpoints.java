@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
@@ -63,16 +64,20 @@ final class ApiEndpoints {
     this.onResult = onResult;
   }
 
-  /** Parses the query, and returns the request's keys, of which there must be at least one. */
+  /**
+   * Parses the query, and returns the request's distinct keys, of which there must be at least one.
+   */
   static List<String> readKeys(Exchange exchange, String... otherParameters) throws IOException {
     if (exchange.getMethod().equals("POST")) {
       exchange.parseQuery(otherParameters);
-      return KeyListParser.parseKeys(readJsonBody(exchange, KeyListParser.MAX_INPUT_BYTES));
+      return ImmutableSet.copyOf(
+              KeyListParser.parseKeys(readJsonBody(exchange, KeyListParser.MAX_INPUT_BYTES)))
+          .asList();
     }
     exchange.parseQuery(ObjectArrays.concat(KEY, otherParameters));
     List<String> keys = exchange.getParameters(KEY);
     checkArgument(!keys.isEmpty(), "missing query parameter \"%s\"", KEY);
-    return keys;
+    return ImmutableSet.copyOf(keys).asList();
   }
 
   void readSnapshot(Exchange exchange, QuorateClient client) throws IOException {

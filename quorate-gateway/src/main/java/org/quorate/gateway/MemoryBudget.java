@@ -1,5 +1,7 @@
 package org.quorate.gateway;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -46,6 +48,7 @@ final class MemoryBudget {
 
     /** Like {@link #setSize}, but returns false in place of throwing. */
     boolean trySetSize(long byteCount, Duration timeout) {
+      checkState(byteCount >= 0, "byteCount must not be negative, got %s", byteCount);
       int addedBytes = (int) Math.min(byteCount, capacityBytes) - reservedBytes;
       if (addedBytes <= 0) {
         freeBytes.release(-addedBytes);

@@ -71,6 +71,21 @@ class SnapshotBudgetTest {
     }
   }
 
+  /** At the largest size of a value, that many keys would overflow an int. */
+  @Test
+  void readsLargeValueWhoseKeyIsRepeated(@TempDir Path directory) throws Exception {
+    try (QuorateNode node = TestGateway.startNode(directory);
+        TestGateway gateway = new TestGateway(node.getInvite())) {
+      gateway.client.runTransaction(transaction -> transaction.put("a", "x".repeat(200_000)));
+      String body = "{\"keys\":[" + "\"a\",".repeat(12_287) + "\"a\"]}";
+
+      TestGateway.Reply reply =
+          gateway.sendRequest("POST", "/v1/snapshot", body, "Content-Type", "application/json");
+
+      assertThat(reply.getField("/records/0/value")).hasSize(200_000);
+    }
+  }
+
   private static Void lockRecordsUntilInterrupted(TestGateway gateway) throws Exception {
     while (true) {
       String id = gateway.sendRequest("POST", "/v1/ids", "").getField("/id");
