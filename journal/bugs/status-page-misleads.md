@@ -1,6 +1,6 @@
 # The status page makes misleading statements
 
-**Open.** Found by an independent, model-run test in Chromium.
+**Fixed.** Found by an independent, model-run test in Chromium.
 
 **How it showed.**
 
@@ -19,6 +19,10 @@ No lookup showed a wrong value or aborted an ID.
 
 **Cause.** Each has its own. The header ignores warnings and `conflicts`, `describeEither` tests the version, and `runLookup` aborts no earlier request.
 
-**Fix to try.** Correct each statement.
+**Fix.** The header names conflicts, warnings and shards with fewer than three owners, and a shard in conflict says so. A text that resembles an ID gets a note.
+An ID is shown as a record only if it has a value. A lookup aborts the previous one, starts its error with "The record is unavailable", and shows at most 4,096 characters.
+The reason for a failed owner starts with "is down". While no owner is active, the gateway also asks the departed nodes.
 
-**Test.** `operations.test.ts` is expected to fail. It covers the second row.
+**Cost.** The page no longer shows the end of a long value.
+
+**Tests.** `status-page.test.ts`, `operations.test.ts` and `GatewayStatusTest#asksDepartedNodeOnceNoOwnerAnswers`. The first serves edited statuses; no real conflict or revival was shown again.

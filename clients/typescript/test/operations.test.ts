@@ -7,7 +7,6 @@ import { after, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { bindPageActions, launchBrowser } from "./browser.js";
-import { testKnownBug } from "./known-bug.js";
 import { stopService, TestNetwork } from "./network.js";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
@@ -120,24 +119,14 @@ describe("operating three nodes and a gateway", { timeout: 600_000 }, () => {
     assert.doesNotMatch(await page.innerText("#lookup-result"), /never written/);
   });
 
-  testKnownBug(
-    "Enter does not report a truncated ID as a key that was never written",
-    {
-      name: "status-page-misleads",
-      correctResult: "not a transaction ID",
-      knownWrongResult: "never written",
-    },
-    async () => {
-      const truncatedId = "01b8dac5-db81-76c5-86a8-e168039fd12";
-      await page.getByLabel("Key or transaction ID").fill(truncatedId);
-      await page.keyboard.press("Enter");
+  test("Enter says that a truncated ID is not a transaction ID", async () => {
+    const truncatedId = "01b8dac5-db81-76c5-86a8-e168039fd12";
+    await page.getByLabel("Key or transaction ID").fill(truncatedId);
+    await page.keyboard.press("Enter");
 
-      await waitForText("#lookup-result", new RegExp(`${truncatedId}.*As of`, "s"));
-      return (await page.innerText("#lookup-result")).match(
-        /not a transaction ID|never written/,
-      )?.[0];
-    },
-  );
+    await waitForText("#lookup-result", new RegExp(`${truncatedId}.*As of`, "s"));
+    assert.match(await page.innerText("#lookup-result"), /^Note\s+This is not a transaction ID/);
+  });
 
   test("a lookup shows binary values in hex, and explains a malformed ID", async () => {
     await submitLookup("Key", "integer");

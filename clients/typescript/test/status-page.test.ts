@@ -188,6 +188,70 @@ describe("the status page with three owners and a dead invite node", { timeout: 
     assert.match(await page.innerText("#peers"), /unreachable: Port closed/);
   });
 
+  for (const [expectedText, change] of Object.entries<(status: Status) => object>({
+    "not after the loss of one owner": ({ shards }) => ({
+      shards: shards.map((shard) => ({ ...shard, owners: shard.owners.slice(0, 1) })),
+    }),
+    "nodes with warnings: 3": ({ nodes }) => ({
+      nodes: nodes.map((node) => ({ ...node, warnings: ["The disk is full."] })),
+    }),
+    "conflicting histories: 1": () => ({
+      conflicts: ["a", "b"].map((branch) => ({ shard: "", branch })),
+    }),
+  })) {
+    test(`the header says "${expectedText}"`, async () => {
+      const status = await fetchStatus();
+      const json = { ...status, at_target: true, ...change(status) };
+      await page.route(STATUS_URL, (route) => route.fulfill({ json }));
+
+      await waitForText("#shard-map", "owners active");
+
+      assert.match(await page.innerText("#health"), new RegExp(expectedText));
+    });
+  }
+
+  test("Enter shows no record for an unused ID whose key is absent with a version", async () => {
+    await openStatus();
+    const id = await network.createClient().createTransactionId();
+    const json = { records: [{ key: id, version: 1_000, value: null }] };
+    await page.route("**/v1/snapshot*", (route) => route.fulfill({ json }));
+
+    await page.fill("#lookup-text", id);
+    await page.press("#lookup-text", "Enter");
+    await waitForText("#lookup-result", "Outcome");
+
+    assert.doesNotMatch(await page.innerText("#lookup-result"), /Version/);
+  });
+
+  test("a lookup aborts the previous one, and calls a record without a quorum unavailable", async () => {
+    await openStatus();
+    const json = { error: "unavailable", message: "no quorum" };
+    await page.route("**/v1/snapshot?key=first*", () => {});
+    await page.route("**/v1/snapshot?key=second*", (route) => route.fulfill({ status: 503, json }));
+    await Promise.all([page.waitForRequest("**/v1/snapshot*"), submitLookup("Key", "first")]);
+    const abortedUrls: string[] = [];
+    page.on("requestfailed", (request) => abortedUrls.push(request.url()));
+
+    await submitLookup("Key", "second");
+    await waitForText("#lookup-result", "The record is unavailable: no quorum");
+
+    assert.match(abortedUrls.join(), /snapshot\?key=first/);
+  });
+
+  test("a lookup shows the start of a long value, and says so", async () => {
+    await openStatus();
+    await putRecord("long", "lorem ipsum 日本 ".repeat(13_000));
+
+    await submitLookup("Key", "long");
+    await waitForText("#lookup-result", "Owners");
+
+    assert.match(
+      await page.innerText("#lookup-result"),
+      /247000 B; only the first 4096 characters/,
+    );
+    assert.ok((await page.innerText("#lookup-result")).length < 5_000);
+  });
+
   test("a route that is older than one already shown is not a handoff", async () => {
     const status = await fetchStatus();
     const createStatus = (epoch: number, ...prefixes: string[]) => ({

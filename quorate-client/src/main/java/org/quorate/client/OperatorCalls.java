@@ -46,6 +46,11 @@ public final class OperatorCalls {
     return connection.getInvite();
   }
 
+  /** Returns the nodes that the invite names, whose keys are unknown. */
+  public List<Peer> getBootstrapPeers() {
+    return connection.getBootstrapPeers();
+  }
+
   /** Asks the owners of every shard and {@code additionalPeers}, whose keys may be unknown. */
   public NetworkStatus getNetworkStatus(List<Peer> additionalPeers) {
     return client.getNetworkStatus(additionalPeers);

@@ -10,13 +10,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.quorate.api.CredentialException;
 import org.quorate.api.ForbiddenException;
+import org.quorate.client.OperatorCalls;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
 import org.quorate.client.status.NetworkStatus;
+import org.quorate.client.status.NodeStatus;
 import org.quorate.client.status.PeerHistory;
 import org.quorate.gateway.json.JsonForms;
+import org.quorate.protocol.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +44,9 @@ final class StatusMonitor implements AutoCloseable {
   private final ScheduledExecutorService poller =
       Executors.newSingleThreadScheduledExecutor(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("quorate-status").build());
+
+  /** The nodes to ask too while no owner is active, because a departed one may have returned. */
+  private volatile List<Peer> formerPeers = List.of();
 
   StatusMonitor(QuorateClient client) {
     this.client = client.withTimeout(STATUS_TIMEOUT);
@@ -79,7 +86,18 @@ final class StatusMonitor implements AutoCloseable {
   private Report collectReport() {
     Stopwatch age = Stopwatch.createStarted();
     Instant time = Instant.now();
-    NetworkStatus status = client.getNetworkStatus();
-    return new Report(status, age, history.recordStatus(status, time));
+    OperatorCalls calls = client.getOperatorCalls();
+    NetworkStatus status =
+        calls.getNetworkStatus(
+            Stream.concat(calls.getBootstrapPeers().stream(), formerPeers.stream()).toList());
+    List<PeerHistory.Sighting> silentNodes = history.recordStatus(status, time);
+    formerPeers =
+        status.shards().stream().anyMatch(shard -> shard.activeOwnerCount() > 0)
+            ? List.of()
+            : Stream.concat(
+                    silentNodes.stream().map(PeerHistory.Sighting::peer),
+                    status.nodes().stream().filter(NodeStatus::isReachable).map(NodeStatus::peer))
+                .toList();
+    return new Report(status, age, silentNodes);
   }
 }

@@ -6,10 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.Peer;
 
@@ -39,6 +43,48 @@ class GatewayStatusTest {
             });
       }
     }
+  }
+
+  @Test
+  @Tag("slow")
+  @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @SuppressWarnings("try") // Closing the node early is the fault.
+  void asksDepartedNodeOnceNoOwnerAnswers() throws Exception {
+    try (QuorateNode founder = TestGateway.startNode(directory.resolve("founder"));
+        QuorateNode successor =
+            QuorateNode.start(
+                NodeConfig.newBuilder()
+                    .setDataDirectory(directory.resolve("successor"))
+                    .setListenAddress(TestGateway.LOOPBACK)
+                    .setInvite(founder.getInvite())
+                    .build());
+        TestGateway gateway =
+            new TestGateway(
+                founder
+                    .getInvite()
+                    .withBootstrapAddresses(List.of(successor.getAddress().address())))) {
+      TestGateway.waitUntil(() -> fetchStatus(gateway).path("reachable_node_count").asInt() == 2);
+      assertThat(founder.drain(Duration.ofSeconds(120))).isTrue();
+      TestGateway.waitUntil(
+          () ->
+              fetchStatus(gateway)
+                  .at("/shards/0/owners")
+                  .toString()
+                  .contains(successor.getAddress().id()));
+
+      successor.close();
+
+      TestGateway.waitUntil(
+          () -> {
+            JsonNode status = fetchStatus(gateway);
+            return !status.path("available").asBoolean()
+                && status.path("reachable_node_count").asInt() == 1;
+          });
+    }
+  }
+
+  private static JsonNode fetchStatus(TestGateway gateway) throws Exception {
+    return gateway.sendGet("/v1/status").parseJson();
   }
 
   @Test

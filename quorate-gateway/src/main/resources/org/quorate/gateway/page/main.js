@@ -13,6 +13,7 @@ const PROBE_TIMEOUT_MS = 2000;
 const MAX_STATUS_AGE_MS = 8000;
 const MAX_PAUSE_MS = 10_000;
 const MAX_TOKEN_LENGTH = 1024;
+const MIN_REDUNDANT_OWNER_COUNT = 3;
 
 const main = document.querySelector("main");
 const tokenForm = document.getElementById("token-form");
@@ -47,6 +48,10 @@ function describeHealth(status) {
   if (status.reachable_node_count === 0) {
     return ["bad", "No node answers"];
   }
+  const conflictCount = new Set(status.conflicts?.map((branch) => branch.shard)).size;
+  if (conflictCount > 0) {
+    return ["bad", `Shards with conflicting histories: ${conflictCount}`];
+  }
   const handoffCount = status.shards.filter((shard) => shard.paused_for_handoff).length;
   const outageCount = status.shards_without_quorum.length - handoffCount;
   if (outageCount > 0) {
@@ -59,7 +64,18 @@ function describeHealth(status) {
   if (handoffCount > 0) {
     return ["warning", "Handoff in progress"];
   }
-  return status.at_target ? ["good", "Healthy"] : ["warning", "Available, not at target"];
+  if (!status.at_target) {
+    return ["warning", "Available, not at target"];
+  }
+  if (status.shards.some((shard) => shard.owners.length < MIN_REDUNDANT_OWNER_COUNT)) {
+    return ["warning", "Available, but not after the loss of one owner"];
+  }
+  const warningCount = status.nodes.filter(
+    (node) => node.reachable && node.warnings.length > 0,
+  ).length;
+  return warningCount > 0
+    ? ["warning", `Available; nodes with warnings: ${warningCount}`]
+    : ["good", "Healthy"];
 }
 
 /** A status is slow whenever a node is silent, so a probe tells whether the gateway hangs. */

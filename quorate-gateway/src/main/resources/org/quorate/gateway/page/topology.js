@@ -19,6 +19,8 @@ export const CLOSURE_REASONS = {
   import: "waiting for an import",
 };
 
+const CONFLICT_REASON = "its histories conflict, until quorate recover --keep chooses one";
+
 /** The latest epoch seen of each prefix. A restarted gateway may report older ones, or none. */
 const previousShards = new Map();
 let handoffs = [];
@@ -101,6 +103,9 @@ function describeShard(shard) {
 function renderShards(status) {
   const tiles = orderRows(status.shards, describeShard).map((shard) => {
     const [className, state] = describeShard(shard);
+    const hasConflict = status.conflicts?.some(
+      (branch) => branch.shard.startsWith(shard.shard) || shard.shard.startsWith(branch.shard),
+    );
     const tile = createTile(
       className,
       shard.shard,
@@ -109,7 +114,7 @@ function renderShards(status) {
         ? `${formatNumber(shard.record_count)} live or deleted`
         : "records unknown",
       `epoch ${shard.epoch}, ${state}`,
-      ...shard.wait_reasons,
+      ...(hasConflict ? [CONFLICT_REASON] : shard.wait_reasons),
     );
     tile.title = shard.owners.map((owner) => `${owner.id.slice(0, 8)} ${owner.address}`).join("\n");
     return tile;

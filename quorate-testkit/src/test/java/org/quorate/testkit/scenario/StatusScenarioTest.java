@@ -81,7 +81,7 @@ class StatusScenarioTest extends Scenario {
         .contains(
             "owner "
                 + formatAddress(nodeC)
-                + " has a failing disk, or its co-owners cannot reach it");
+                + " is down or unreachable for its co-owners, or has a failing disk");
 
     partition.heal();
     nodeB.getStorage().setDiskLimitBytes(1);

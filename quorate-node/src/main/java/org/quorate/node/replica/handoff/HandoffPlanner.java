@@ -242,7 +242,7 @@ public final class HandoffPlanner {
     for (int index = 0; index < replica.getViews().size(); index++) {
       String owner = "owner " + replica.getOwners().get(index).formatAddress();
       if (classifyOwner(index) == Health.FAILED) {
-        return owner + " has a failing disk, or its co-owners cannot reach it";
+        return owner + " is down or unreachable for its co-owners, or has a failing disk";
       } else if (isRenamed(index)) {
         return owner + " has restarted or moved, and has yet to rejoin";
       } else if (classifyOwner(index) != Health.LIVE) {
