@@ -19,6 +19,8 @@ Withholding them after the function had ended [caused a hang](typescript-stale-r
 While a function runs, the client now notes the promises of its asynchronous context through the promise hooks of Node.js, and marks the pending ones as handled once
 the execution is stale. The errors of a stale execution were ignored already. A process-wide handler was rejected, because an application's own handler would still exit.
 
+A function that caught the rejection of a `Promise.all` and returned was also blamed for an unawaited read. It now reruns.
+
 **Cost of that.** Two hook calls for each promise of the process while a function runs; not measured. It needs Node.js 20.16, like the check for nested transactions.
 
 **Tests.** `stale-read.test.ts`.

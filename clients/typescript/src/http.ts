@@ -170,9 +170,19 @@ export class Http {
     return offsetMs === undefined ? Date.now() : Math.floor(performance.now() + offsetMs);
   }
 
-  /** Sends later requests to the next gateway, and returns whether there is another one. */
-  selectNextGateway(): boolean {
-    this.#gatewayIndex = (this.#gatewayIndex + 1) % this.#baseUrls.length;
+  /** Returns the root of the API at the gateway that gets the next request. */
+  getBaseUrl(): URL {
+    return this.#baseUrls[this.#gatewayIndex] as URL;
+  }
+
+  /**
+   * Sends later requests to the next gateway, unless they have left `baseUrl` already. Returns whether
+   * there is another gateway.
+   */
+  leaveGateway(baseUrl: URL): boolean {
+    if (baseUrl === this.getBaseUrl()) {
+      this.#gatewayIndex = (this.#gatewayIndex + 1) % this.#baseUrls.length;
+    }
     return this.#baseUrls.length > 1;
   }
 
@@ -187,12 +197,11 @@ export class Http {
     readSuccess: (response: Response) => Promise<T>,
   ): Promise<T> {
     const send = this.#fetch;
-    const index = this.#gatewayIndex;
+    const baseUrl = this.getBaseUrl();
     // A redirect to another origin drops the invite, and that gateway may grant its own access.
     const common = { signal, headers: this.#headers, redirect: "manual" } as const;
     const fetchTarget = (path: string, options: RequestInit) =>
-      send(new URL(path, this.#baseUrls[index]), { ...options, ...common });
-    const leaveGateway = () => index === this.#gatewayIndex && this.selectNextGateway();
+      send(new URL(path, baseUrl), { ...options, ...common });
     try {
       const response = await fetchTarget(target, init);
       const clockMs = Number.parseInt(response.headers.get("Quorate-Clock-Ms") ?? "", 10);
@@ -203,12 +212,12 @@ export class Http {
         ? readSuccess(response)
         : readFailure<T>(response, () => fetchTarget("invite", { method: "GET" })));
       if (lacksQuorum(response.status, answer)) {
-        leaveGateway();
+        this.leaveGateway(baseUrl);
       }
       return answer;
     } catch (error) {
       if (!isPermanent(error)) {
-        leaveGateway();
+        this.leaveGateway(baseUrl);
       }
       throw error;
     }

@@ -140,6 +140,8 @@ export class Execution implements Transaction {
         throw error;
       }
       this.#scope.ignoreRejections();
+      // The rejection of one read may have ended a wait for several. The rerun is checked instead.
+      return;
     }
     this.#checkAwaited();
   }

@@ -1,4 +1,5 @@
 import { addParameter, GatewayError, type Http, isPermanent, waitForBackoff } from "./http.js";
+import { reserveStream } from "./stream-slots.js";
 import { waitForNextTask } from "./transaction.js";
 import type { Snapshot, Version } from "./types.js";
 import {
@@ -11,6 +12,8 @@ import {
 
 /** The gateway writes to a watch at least every 2 s, so a longer gap means a dead connection. */
 const IDLE_TIMEOUT_MS = 15_000;
+
+const POLL_INTERVAL_MS = 2_000;
 
 /** The longest that a read or another watch waits for a watch that it would overtake. */
 const MAX_DEFERRAL_MS = 5_000;
@@ -239,9 +242,60 @@ export class Watches {
     watch.refresh = Promise.allSettled([read]);
     try {
       return await read;
+    } catch (error) {
+      // The versions that the read should have covered are forgotten, so no event may replace it.
+      watch.isOvertaken = true;
+      throw error;
     } finally {
       watch.refresh = undefined;
     }
+  }
+
+  /** Returns `received`, or a new snapshot if the client has seen a later state. */
+  async #confirmSnapshot(
+    keys: string[],
+    watch: OpenWatch,
+    received: Snapshot,
+    signal: AbortSignal | undefined,
+  ): Promise<Snapshot> {
+    // Two watches never wait for each other, because each waits only before its own read.
+    await this.#waitForRefreshes(keys, MAX_DEFERRAL_MS);
+    let snapshot = received;
+    while ((watch.isOvertaken || !hasVersions(snapshot, watch.minVersions)) && !signal?.aborted) {
+      snapshot = await this.#refreshSnapshot(keys, watch);
+    }
+    return snapshot;
+  }
+
+  /** Yields one snapshot unless the read fails, and then waits until the next one is due. */
+  async *#pollSnapshot(
+    keys: string[],
+    watch: OpenWatch,
+    reportState: (state: WatchState) => unknown,
+    signal: AbortSignal | undefined,
+  ): AsyncGenerator<Snapshot, void> {
+    try {
+      watch.isOvertaken = false;
+      const snapshot = await this.#confirmSnapshot(
+        keys,
+        watch,
+        await this.#readSnapshot(keys),
+        signal,
+      );
+      if (signal?.aborted) {
+        return;
+      }
+      void waitForNextTask().then(() => reportState("polling"));
+      yield snapshot;
+    } catch (error) {
+      if (isPermanent(error)) {
+        throw error;
+      }
+      // A stream's event has to be checked against the commits that preceded the failed read.
+      watch.isOvertaken = true;
+      void reportState("disconnected");
+    }
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 
   async *#receiveSnapshots(
@@ -253,6 +307,16 @@ export class Watches {
     const reportState = createStateReporter(options);
     const request = addParameter(encodeKeyRequest("watch", keys), "states=true");
     for (let retryCount = 0; !signal?.aborted; retryCount++) {
+      const baseUrl = this.#http.getBaseUrl();
+      const releaseStream = await reserveStream(baseUrl.origin);
+      if (!releaseStream) {
+        yield* this.#pollSnapshot(keys, watch, reportState, signal);
+        continue;
+      }
+      if (signal?.aborted || baseUrl !== this.#http.getBaseUrl()) {
+        releaseStream();
+        continue;
+      }
       const connection = new AbortController();
       const disconnect = () => connection.abort();
       signal?.addEventListener("abort", disconnect);
@@ -265,22 +329,14 @@ export class Watches {
         const response = await this.#http.openStream(request, connection.signal);
         const states = new StateOrder((state) => connection.signal.aborted || reportState(state));
         const events = parseSnapshots(readEvents(response, restartTimer), states, (state) => {
-          if (state === "disconnected" && this.#http.selectNextGateway()) {
+          if (state === "disconnected" && this.#http.leaveGateway(baseUrl)) {
             disconnect();
           } else {
             retryCount = 0;
           }
         });
         for await (const [event, snapshotNumber] of skipToLatest(events)) {
-          let snapshot = decodeSnapshot(event);
-          // Two watches never wait for each other, because each waits only before its own read.
-          await this.#waitForRefreshes(keys, MAX_DEFERRAL_MS);
-          while (
-            (watch.isOvertaken || !hasVersions(snapshot, watch.minVersions)) &&
-            !signal?.aborted
-          ) {
-            snapshot = await this.#refreshSnapshot(keys, watch);
-          }
+          const snapshot = await this.#confirmSnapshot(keys, watch, decodeSnapshot(event), signal);
           if (signal?.aborted) {
             return;
           }
@@ -296,6 +352,7 @@ export class Watches {
         clearTimeout(timer);
         signal?.removeEventListener("abort", disconnect);
         disconnect();
+        releaseStream();
       }
       void reportState("disconnected");
       await waitForBackoff(retryCount);

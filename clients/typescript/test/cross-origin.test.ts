@@ -5,10 +5,9 @@ import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { basename } from "node:path";
 import { after, before, describe, test } from "node:test";
-import type { Browser, JSHandle } from "playwright-core";
+import type { Browser, BrowserContext, JSHandle } from "playwright-core";
 import type { ClientOptions, QuorateClient } from "../src/index.js";
 import { launchBrowser } from "./browser.js";
-import { testKnownBug } from "./known-bug.js";
 import { allocatePort, type Service, stopService, TestNetwork } from "./network.js";
 
 describe("a web app on another origin", { timeout: 300_000 }, () => {
@@ -51,8 +50,12 @@ describe("a web app on another origin", { timeout: 300_000 }, () => {
     await network.stopAll();
   });
 
-  async function openApp(origin: string, options: ClientOptions): Promise<JSHandle<QuorateClient>> {
-    const page = await browser.newPage();
+  async function openApp(
+    origin: string,
+    options: ClientOptions,
+    opener: Browser | BrowserContext = browser,
+  ): Promise<JSHandle<QuorateClient>> {
+    const page = await opener.newPage();
     await page.goto(origin);
     return page.evaluateHandle(
       `import("/index.js").then((module) => new module.QuorateClient(${JSON.stringify(options)}))`,
@@ -68,34 +71,34 @@ describe("a web app on another origin", { timeout: 300_000 }, () => {
     }
   });
 
-  testKnownBug(
-    "reads beside six open watches",
-    {
-      name: "browser-watches-block-calls",
-      correctResult: "read",
-      knownWrongResult: "TimeoutError",
-    },
-    async () => {
-      const options = { url: String(url[0]), invite };
-      const app = await openApp(allowedOrigin, options);
+  test("commits beside eight watches in two tabs, and each watch gets the change", async (context) => {
+    const tabs = await browser.newContext();
+    context.after(() => tabs.close());
+    const options = { url: String(url[0]), invite, timeoutMs: 60_000 };
+    const openWatches = async () => {
+      const app = await openApp(allowedOrigin, options, tabs);
+      const watches = await app.evaluateHandle(async (client) => {
+        const opened = [0, 1, 2, 3].map(() => client.watch(["calendar/tent"]));
+        await Promise.all(opened.map((watch) => watch.next()));
+        return opened;
+      });
+      return { app, watches };
+    };
+    const [first, second] = [await openWatches(), await openWatches()];
 
-      return app
-        .evaluate(
-          async (client, readerOptions) => {
-            for (let index = 0; index < 6; index++) {
-              await client.watch([`calendar/${index}`]).next();
-            }
-            const reader = new (client.constructor as typeof QuorateClient)(readerOptions);
-            return reader.getSnapshot(["calendar/drill"]).then(
-              () => "read",
-              (error) => error.name,
-            );
-          },
-          { ...options, timeoutMs: 3_000 },
-        )
-        .finally(() => app.evaluate(() => location.reload()));
-    },
-  );
+    await first.app.evaluate((client) =>
+      client.runTransaction((transaction) => transaction.put("calendar/tent", "ada")),
+    );
+
+    for (const { watches } of [first, second]) {
+      const values = await watches.evaluate((opened) =>
+        Promise.all(
+          opened.map(async (watch) => (await watch.next()).value?.get("calendar/tent")?.value),
+        ),
+      );
+      assert.deepEqual(values, Array(4).fill("ada"));
+    }
+  });
 
   test("is blocked if its origin is not listed", async () => {
     const app = await openApp(`http://127.0.0.1:${appPort}`, { url, invite, timeoutMs: 3_000 });

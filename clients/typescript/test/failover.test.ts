@@ -48,3 +48,23 @@ for (const body of [
     assert.equal((await client.getSnapshot(["drill"])).get("drill")?.value, "free");
   });
 }
+
+test("stays on the next gateway after several watches have left the first one", async () => {
+  const ports: string[] = [];
+  const client = new QuorateClient({
+    url: ["http://127.0.0.1:1", "http://127.0.0.1:2"],
+    fetch: async (url) => {
+      const { port } = new URL(String(url));
+      ports.push(port);
+      return new Response(
+        `data: ${JSON.stringify(port === "1" ? { state: "disconnected" } : SNAPSHOT)}\n\n`,
+      );
+    },
+  });
+  const watches = [client.watch(["drill"]), client.watch(["drill"])];
+
+  await Promise.all(watches.map((watch) => watch.next()));
+  await Promise.all(watches.map((watch) => watch.return()));
+
+  assert.deepEqual(ports, ["1", "1", "2", "2"]);
+});

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { QuorateClient, type Transaction } from "../src/index.js";
 
 function createRecords(version: number) {
@@ -33,6 +34,36 @@ test("yields no version below a peeked commit", async () => {
 
   const { value } = await watch.next();
   await watch.return();
+  assert.equal(value?.get("drill")?.version, 2);
+});
+
+test("yields no version below a peeked commit after its read has failed", async () => {
+  let readCount = 0;
+  let watchCount = 0;
+  const client = new QuorateClient({
+    url: "http://127.0.0.1:1",
+    timeoutMs: 1,
+    fetch: async (url) => {
+      if (String(url).includes("/watch")) {
+        return new Response(`data: ${JSON.stringify(createRecords(watchCount++ < 2 ? 0 : 1))}\n\n`);
+      }
+      if (!String(url).includes("/snapshot")) {
+        return Response.json({ id: "id", outcome: "committed" });
+      }
+      if (readCount++ === 0) {
+        await setTimeout(20);
+        throw new TypeError("fetch failed");
+      }
+      return Response.json(createRecords(2));
+    },
+  });
+  const watch = client.watch(["drill"]);
+  await watch.next();
+  await client.peekOutcome("id");
+
+  const { value } = await watch.next();
+  await watch.return();
+
   assert.equal(value?.get("drill")?.version, 2);
 });
 

@@ -38,6 +38,8 @@ for (const [title, body] of Object.entries({
     const helper = (async () => (await transaction.get("b")).value)();
     for (let index = 0; index < 1000; index++) await setImmediate();
     transaction.put("a", await helper);`,
+  "catches the stale rejection of concurrent reads": `
+    await Promise.all([transaction.get("b"), transaction.get("c")]).catch(() => {});`,
   "ends before its other helpers reject": `
     const helpers = ["b", "c", "d"].map(async (key, index) => {
       try {

@@ -61,6 +61,8 @@ final class AccessGuard {
     }
     exchange.setHeader("Access-Control-Allow-Origin", origin);
     exchange.setHeader("Access-Control-Expose-Headers", "*");
+    // The TypeScript client reads the HTTP version from the timing of a request.
+    exchange.setHeader("Timing-Allow-Origin", origin);
     exchange.setHeader("Vary", "Origin");
     if (exchange.getMethod().equals("OPTIONS")) {
       exchange.setHeader("Access-Control-Allow-Methods", "GET, POST, PUT");

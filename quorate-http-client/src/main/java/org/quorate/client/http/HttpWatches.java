@@ -70,7 +70,9 @@ final class HttpWatches {
         return;
       }
       Map<String, Long> expectedVersions = request.getExpectedVersions();
-      expectedVersions.forEach((key, version) -> requireVersion(key, version + 1));
+      // After a restore, version 0 also matches an absent record that reads with a higher one.
+      expectedVersions.forEach(
+          (key, version) -> requireVersion(key, version == 0 ? UNKNOWN_VERSION : version + 1));
       Sets.difference(request.getWrites().keySet(), expectedVersions.keySet())
           .forEach(key -> requireVersion(key, UNKNOWN_VERSION));
     }
