@@ -2,9 +2,9 @@ package org.quorate.testkit.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Peer;
@@ -26,9 +26,9 @@ import org.quorate.testkit.simulation.network.SimulatedHost;
 final class CarriedProposal implements MessageObserver {
   private final SimulatedCluster cluster;
   private final SimulatedClient injector;
-  private final Map<ByteString, KeyChange> writesByKey = new HashMap<>();
+  private final Table<Long, ByteString, KeyChange> writes = HashBasedTable.create();
   private final UnaryOperator<KeyChange> writeEditor;
-  private long attemptId;
+  private int maxAttemptCount = 1;
 
   private CarriedProposal(
       SimulatedCluster cluster, SimulatedClient injector, UnaryOperator<KeyChange> writeEditor) {
@@ -49,9 +49,19 @@ final class CarriedProposal implements MessageObserver {
   /** {@code injector} sends the replacement, and gets the accepts. */
   static void replaceNextProposal(
       SimulatedCluster cluster, SimulatedClient injector, UnaryOperator<KeyChange> writeEditor) {
-    CarriedProposal replacement = new CarriedProposal(cluster, injector, writeEditor);
-    cluster.getNetwork().addObserver(replacement);
-    cluster.dropMessages(envelope -> replacement.isReplaced(envelope.message()));
+    new CarriedProposal(cluster, injector, writeEditor).start();
+  }
+
+  static void replaceNextProposals(SimulatedCluster cluster, int attemptCount) {
+    CarriedProposal replacement =
+        new CarriedProposal(cluster, cluster.addClient(), UnaryOperator.identity());
+    replacement.maxAttemptCount = attemptCount;
+    replacement.start();
+  }
+
+  private void start() {
+    cluster.getNetwork().addObserver(this);
+    cluster.dropMessages(envelope -> isReplaced(envelope.message()));
   }
 
   /** Returns {@code request} as a recovery delivers it. */
@@ -68,9 +78,10 @@ final class CarriedProposal implements MessageObserver {
     LockRequest request = message.getLockRequest();
     for (LockRequest.Entry entry : request.getEntriesList()) {
       if (entry.getMode() == LockRequest.Mode.UPGRADE
-          && (attemptId == 0 || attemptId == request.getAttemptId())) {
-        attemptId = request.getAttemptId();
-        writesByKey.put(
+          && (writes.rowKeySet().size() < maxAttemptCount
+              || writes.containsRow(request.getAttemptId()))) {
+        writes.put(
+            request.getAttemptId(),
             entry.getKey(),
             KeyChange.newBuilder()
                 .setKey(entry.getKey())
@@ -96,7 +107,7 @@ final class CarriedProposal implements MessageObserver {
   private boolean isReplaced(Message message) {
     RegisterRequest request = message.getRegisterRequest();
     return request.hasProposal()
-        && request.getAttemptId() == attemptId
+        && writes.containsRow(request.getAttemptId())
         && !Ballots.isRecovery(request.getBallot());
   }
 
@@ -104,7 +115,9 @@ final class CarriedProposal implements MessageObserver {
     Proposal.Builder proposal =
         request.getProposal().toBuilder().clearConditions().setPromiseEpoch(request.getEpoch());
     for (Proposal.Condition condition : request.getProposal().getConditionsList()) {
-      proposal.addWrites(writeEditor.apply(requireNonNull(writesByKey.get(condition.getKey()))));
+      proposal.addWrites(
+          writeEditor.apply(
+              requireNonNull(writes.get(request.getAttemptId(), condition.getKey()))));
     }
     return request.toBuilder().setBallot(Ballots.FIRST_RECOVERY).setProposal(proposal);
   }

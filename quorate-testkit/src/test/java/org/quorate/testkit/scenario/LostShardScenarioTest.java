@@ -20,6 +20,7 @@ import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.CommitStep;
+import org.quorate.protocol.wire.AdmissionRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.ClusterSettings;
@@ -122,6 +123,42 @@ class LostShardScenarioTest extends ShardedScenario {
     runSeconds(10);
 
     assertThat(keys).noneMatch(isLocked);
+  }
+
+  /** Such an owner may itself have dropped the replies to its probes. */
+  @Test
+  void overloadedOwnersStartNoBreak() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    List<SimulatedClient> readers = addClients(2);
+    startTransaction(
+        client,
+        createRemoteId(client),
+        transaction -> transaction.read(List.of(KEY), records -> {}, () -> {}));
+    awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
+    client.crash();
+    decisionOwners.subList(0, 4).forEach(SimulatedNode::pause);
+    keyOwners.forEach(owner -> owner.getHost().setQueueDelay(Duration.ofMillis(200)));
+    List<Envelope> ballots = watchMessages(Messages.matchMessage(Message::hasBreakRequest));
+
+    for (int index = 0; index < 1_000; index++) {
+      readers.forEach(
+          reader ->
+              keyOwners.forEach(
+                  owner ->
+                      reader
+                          .getSession()
+                          .getContext()
+                          .send(
+                              owner.getHost().getPeer(),
+                              Message.newBuilder()
+                                  .setAdmissionRequest(AdmissionRequest.getDefaultInstance()))));
+      cluster.runFor(Duration.ofMillis(15));
+    }
+
+    assertThat(ballots).isEmpty();
+    keyOwners.forEach(owner -> owner.getHost().setQueueDelay(Duration.ZERO));
+    awaitLocks(KEY, 0, keyOwners.toArray(SimulatedNode[]::new));
   }
 
   /** Each unsettled break enlarges the record, so later attempts lock their receipts first. */

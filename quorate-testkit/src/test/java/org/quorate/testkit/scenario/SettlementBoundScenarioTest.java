@@ -184,8 +184,9 @@ class SettlementBoundScenarioTest extends ShardedScenario {
   }
 
   /**
-   * Leaves {@code blockedCount} accepted proposals in the shard of {@link #KEY} whose writes go to
-   * a shard with no quorum, and then orphans that lie wholly in the shard of {@link #KEY}.
+   * Leaves {@code blockedCount} of {@link CarriedProposal} in the shard of {@link #KEY} whose
+   * writes go to a shard with no quorum, and then orphans that lie wholly in the shard of {@link
+   * #KEY}.
    */
   private long countLateOrphansBesideLostShard(int blockedCount) {
     startShardedCluster(createSettings());
@@ -193,6 +194,7 @@ class SettlementBoundScenarioTest extends ShardedScenario {
     SimulatedClient vanishing = addClient();
     List<String> blockedKeys = listKeys(otherKey, "blocked/", blockedCount);
     dropMessages(CHANGE.and(matchRecipients(otherOwners)));
+    CarriedProposal.replaceNextProposals(cluster, blockedCount + ORPHAN_COUNT);
     for (List<String> keys : Lists.partition(blockedKeys, 100)) {
       SimulatedClient client = addClient();
       startReads(client, shard, keys);

@@ -197,8 +197,13 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
   @CartesianTest
   void majorityRestartsAfterCommitInLostEpoch(
       @CartesianTest.Values(ints = {3, 5}) int nodeCount, @CartesianTest.Enum Step step) {
-    commitInLostEpoch(nodeCount, Fault.CRASH, step);
+    Configuration lost = serveInLostEpoch(nodeCount, Fault.CRASH, step);
+    // The lost owners store the write lock and their accepts, and learn no outcome.
+    MessageRule outcomes =
+        dropMessages(Messages.ANNOUNCEMENT.or(Messages.matchMessage(Message::hasRegisterCopy)));
+    commitInEpoch(lost);
     lostOwners.forEach(SimulatedNode::crash);
+    outcomes.remove();
     // The client's announcement, which is still in flight, would tell the survivors of the commit.
     dropMessages(Messages.ANNOUNCEMENT.and(Messages.FROM_NODE.negate()));
     endFault(Fault.CRASH, survivors);
@@ -340,6 +345,16 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
 
   /** Ends with {@code fault} at the survivors. */
   private void commitInLostEpoch(int nodeCount, Fault fault, Step step) {
+    Configuration lost = serveInLostEpoch(nodeCount, fault, step);
+    commitInEpoch(lost);
+  }
+
+  private void commitInEpoch(Configuration lost) {
+    assertThat(cluster.addClient().commit(createBlindPut("later")).isCommitted()).isTrue();
+    assertThat(lostOwners.get(0).getStatus().getRoles(0).getConfiguration()).isEqualTo(lost);
+  }
+
+  private Configuration serveInLostEpoch(int nodeCount, Fault fault, Step step) {
     // A running majority of more than three owners would replace the others.
     loseMajority(nodeCount, createSettings(), nodeCount == 3 ? Fault.PARTITION : Fault.PAUSE);
     cluster.isolatePeers(lostOwners);
@@ -352,8 +367,7 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     }
     cluster.setBootstrapNodes(lostOwners);
     runSeconds(1);
-    assertThat(cluster.addClient().commit(createBlindPut("later")).isCommitted()).isTrue();
-    assertThat(lostOwners.get(0).getStatus().getRoles(0).getConfiguration()).isEqualTo(lost);
+    return lost;
   }
 
   private void assertOperatorCanKeepLaterCommit() {
