@@ -338,6 +338,12 @@ public final class RouteCache {
     silenceMillisByShard.merge(shard, Range.singleton(nowMillis), Range::span);
   }
 
+  /** Returns whether a call has found the shard of {@code key} silent since its last quorum. */
+  public boolean hasSilence(ByteString key) {
+    ShardRoute route = silenceMillisByShard.isEmpty() ? null : findRoute(computePosition(key));
+    return route != null && silenceMillisByShard.containsKey(route.getShard());
+  }
+
   /** Returns whether one call or successive ones have found {@code shard} silent for too long. */
   public boolean isSilent(long shard) {
     return isSilentFor(shard, STALL_MILLIS);

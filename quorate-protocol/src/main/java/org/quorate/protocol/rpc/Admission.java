@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -63,6 +64,7 @@ public final class Admission {
   private Collection<ByteString> keys = ImmutableList.of();
   private @Nullable Runnable step;
   private Timer wait = Timer.NONE;
+  private CallWindow window;
   private Timer windowEntry = Timer.NONE;
   private Timer windowTimer = Timer.NONE;
 
@@ -74,6 +76,7 @@ public final class Admission {
   public Admission(PeerContext context, int firstRank, long timeoutMillis) {
     this.context = context;
     this.firstRank = firstRank;
+    this.window = context.requester().getCalls();
     this.maxWaitMillis =
         firstRank == SheddingRanks.EXEMPT ? 0 : Math.min(timeoutMillis / 4, MAX_WAIT_MILLIS);
     this.startMillis = context.getMonotonicMillis();
@@ -118,7 +121,10 @@ public final class Admission {
     step = next;
     if (state == State.NEW) {
       state = State.QUEUED;
-      windowEntry = context.requester().getCalls().submitCall(getWeight(), this::enterWindow);
+      if (Iterables.any(keys, context.routes()::hasSilence)) {
+        window = context.requester().getSilentShardCalls();
+      }
+      windowEntry = window.submitCall(getWeight(), this::enterWindow);
       if (state == State.QUEUED) {
         windowTimer = context.schedule(maxWaitMillis, this::refuseCall);
       }
@@ -145,10 +151,7 @@ public final class Admission {
   public void close() {
     cancelStep();
     if (state != State.QUEUED && windowEntry != Timer.NONE && !wasDeferred) {
-      context
-          .requester()
-          .getCalls()
-          .adaptLimit(getWeight(), context.environment().load().isOverloaded());
+      window.adaptLimit(getWeight(), context.environment().load().isOverloaded());
     }
     leaveWindow();
   }
@@ -279,7 +282,7 @@ public final class Admission {
   private void recordDeferral() {
     if (!wasDeferred) {
       wasDeferred = true;
-      context.requester().getCalls().adaptLimit(getWeight(), /* isOverloaded= */ true);
+      window.adaptLimit(getWeight(), /* isOverloaded= */ true);
     }
   }
 

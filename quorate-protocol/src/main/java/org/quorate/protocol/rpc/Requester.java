@@ -29,6 +29,7 @@ public final class Requester {
   private final Environment environment;
   private final CallWindow uploads;
   private final CallWindow calls;
+  private final CallWindow silentShardCalls;
   private final RetryPolicy policy;
   private final ShardLatencies shardLatencies = new ShardLatencies();
   private final Map<Long, Long> lookupTimesByShard = new BoundedMap<>(MAX_SILENT_SHARD_COUNT);
@@ -39,6 +40,7 @@ public final class Requester {
     this.environment = environment;
     this.uploads = new CallWindow(environment.scheduler(), MAX_UPLOAD_BYTES, MAX_UPLOAD_BYTES);
     this.calls = new CallWindow(environment.scheduler(), MIN_CALL_COUNT, INITIAL_CALL_COUNT);
+    this.silentShardCalls = new CallWindow(environment.scheduler(), MIN_CALL_COUNT, MIN_CALL_COUNT);
     this.policy = new RetryPolicy(environment);
   }
 
@@ -53,6 +55,11 @@ public final class Requester {
 
   CallWindow getCalls() {
     return calls;
+  }
+
+  /** Returns the window of the calls that need a shard whose majority does not reply. */
+  CallWindow getSilentShardCalls() {
+    return silentShardCalls;
   }
 
   CallWindow getUploads() {
