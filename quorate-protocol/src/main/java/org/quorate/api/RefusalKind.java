@@ -10,7 +10,10 @@ public enum RefusalKind {
   NOT_A_NUMBER(RefusalReason.GUARD),
   /** The version of the record is near 2^63, which only release 0.1.0 permitted. */
   VERSION_EXHAUSTED(RefusalReason.GUARD),
-  /** An {@code append} would have exceeded {@link Limits#MAX_VALUE_BYTES}. */
+  /**
+   * An {@code append} would have exceeded {@link Limits#MAX_VALUE_BYTES} or {@link
+   * Limits#MAX_CHECKED_APPEND_BYTES}.
+   */
   VALUE_TOO_LARGE(RefusalReason.GUARD),
   /** The record does not have the version that the request expects. */
   VERSION_MISMATCH(RefusalReason.CONFLICT),

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
 import org.quorate.api.Principal;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
@@ -78,7 +79,8 @@ final class RequestCommit {
   private boolean delegateIfRestricted(Map<ByteString, Record> records) {
     Principal principal = context.environment().network().getLocalPrincipal();
     if (!execution.hasDelegate()
-        && MemberRights.canCoordinate(principal, request, records.values())) {
+        && MemberRights.canCoordinate(principal, request, records.values())
+        && !(principal.isMember() && mayExceedLockQuota(records))) {
       return false;
     }
     if (!refuseIfCheckFails(readRecords)) {
@@ -86,6 +88,12 @@ final class RequestCommit {
       call.delegateRequest(request, listKeys(), readRecords);
     }
     return true;
+  }
+
+  /** A member's quota of locks has room for three times the limit of a request's writes. */
+  private boolean mayExceedLockQuota(Map<ByteString, Record> records) {
+    return new CheckedAppends(request, readRecords.keySet(), records).getByteCount()
+        > Limits.MAX_TRANSACTION_BYTES;
   }
 
   /** Makes the attempt hold the read locks that the request needs, and no others. */
@@ -217,6 +225,9 @@ final class RequestCommit {
         mismatch != null ? mismatch : RequestPlanner.findBrokenGuard(request, records);
     if (failed == null) {
       failed = owned.findForeignValue(records, context.clock().getMillis());
+    }
+    if (failed == null) {
+      failed = new CheckedAppends(request, readRecords.keySet(), records).findExceededLimit();
     }
     if (failed == null) {
       return false;
