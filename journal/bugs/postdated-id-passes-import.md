@@ -31,6 +31,11 @@ The cost is that the calls of the outage are expired instead of aborted. The sur
 The first version trusted the new owner's clock. A model-run tester found that a fast one expired a library's new UUIDs for a day, and that a slow one expired nothing.
 The command now refuses if that time is more than 10 s from its own clock, which also protects the version floor.
 
+**No ID commits before its date.** A library's UUID from a fast clock committed at once, so a revival that lost its receipt did not expire it. Every ID that network time has not dated now
+waits for its date, a library's with a margin of 5 s, and is aborted if that takes over half of the timeout (`ForeignIdScenarioTest#retryOfPostdatedIdAppliesNoSecondTimeAfterRevival`).
+The client checks this, because owners admit no client of an earlier release and a modified member would only harm its own ID. The cost is that a caller whose UUID library is over 15 s
+ahead of network time cannot commit with the default timeout.
+
 **Left open.** Only a revival loses outcomes within a generation. In one run the ID has committed and its receipt was lost; in the other it is unused, and a client
 dated it after the import. The owners have the same state, and must commit the second. So an unmarked ID still passes there if it is dated after the revival, the import and the export's timestamp: an earlier release dated
 it by a fast local clock, the ID floor dated it (by the code, a full restart lowers that floor to the last watermark), or nothing committed before the fast clocks were corrected. The import has no timestamp if the
@@ -40,4 +45,4 @@ file lacks its last line, or if a Java caller passes no `ExportSummary`.
 `importExpiresIdThatFastNodesDatedBeforeExport`, and `ImportExportTest#expiresIdsUpToTimestampOfOwnExport`. The open case is
 `TransactionIdScenarioTest#importExpiresOwnOlderIdThatIsDatedAfterIt`.
 
-**Open conditions.** A revival loses the outcome of a transaction ID that is dated after the revival. An earlier release creates such IDs on a fast clock, and any recent ID is one if the clocks of both the new owner and the operator are slow. A retry then applies a second time, even after an import, if the import and its export precede the ID's date.
+**Open conditions.** A revival loses the outcome of a transaction ID that is dated after the revival. An earlier release has committed such IDs, fast clocks of most nodes date them, and any recent ID is one if the clocks of both the new owner and the operator are slow. A retry then applies a second time, even after an import, if the import and its export precede the ID's date.

@@ -90,8 +90,11 @@ class ClientEndToEndTest {
         .hasMessageContaining("ahead of network time");
 
     assertThat(client.peekOutcome(lateId)).isEqualTo(Outcome.UNKNOWN);
-    assertThat(client.commit(permittedId, request)).isInstanceOf(TransactionResult.Committed.class);
-    assertThat(client.getRecord("dated").getVersion()).isOne();
+    assertThat(client.commit(permittedId, request))
+        .isInstanceOfSatisfying(
+            TransactionResult.Refused.class,
+            refused -> assertThat(refused.detail()).contains("ahead of network time"));
+    assertThat(client.getRecord("dated").getVersion()).isZero();
   }
 
   @Test

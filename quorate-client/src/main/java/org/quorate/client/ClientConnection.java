@@ -161,6 +161,7 @@ final class ClientConnection {
             bootstrapAddresses,
             IdScope.fromInvite(invite),
             KeyLayout.fromGenesis(invite.getGenesis()));
+    session.getCoordinator().setRetentionMillis(retentionMillis);
     savedRoutes.forEach(session.getRouteCache()::addRoute);
     RejectionMonitor rejections =
         new RejectionMonitor(

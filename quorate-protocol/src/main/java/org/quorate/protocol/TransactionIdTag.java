@@ -23,7 +23,9 @@ public final class TransactionIdTag {
     NETWORK(0xffd),
     /** A local clock. No client commits the ID before network time has reached its date. */
     LOCAL(0xffe),
-    /** The local clock of a release before 0.3.0. The ID can commit whatever its date. */
+    /**
+     * The local clock of a release before 0.3.0. That release committed the ID whatever its date.
+     */
     UNCHECKED_LOCAL(0xfff);
 
     private final long field;

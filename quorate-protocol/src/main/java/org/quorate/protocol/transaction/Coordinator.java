@@ -57,6 +57,9 @@ public final class Coordinator {
   /** A network in which no node answers for this long counts as unreachable. */
   private static final long CONNECT_TIMEOUT_MILLIS = 8_000;
 
+  /** Spares a UUID library's clock a wait. A revival follows its loss by more than this. */
+  private static final long MAX_FOREIGN_ID_LEAD_MILLIS = 5_000;
+
   private final PeerContext context;
   private final IdScope idScope;
   private final BoundIds ids;
@@ -66,6 +69,7 @@ public final class Coordinator {
   private final WatchRegistry watches;
   private final PageSources pageSources;
   private boolean isExemptFromShedding;
+  private long retentionMillis = Long.MAX_VALUE;
 
   /** Creates a coordinator with no call in progress. */
   public Coordinator(PeerContext context, IdScope idScope) {
@@ -92,6 +96,11 @@ public final class Coordinator {
    */
   public void exemptFromShedding() {
     isExemptFromShedding = true;
+  }
+
+  /** Makes this coordinator expire the foreign IDs that are older than {@code retentionMillis}. */
+  public void setRetentionMillis(long retentionMillis) {
+    this.retentionMillis = retentionMillis;
   }
 
   /** Returns a new ID in network time that only this coordinator may commit (R9). */
@@ -235,15 +244,15 @@ public final class Coordinator {
       readFinalResult(id, timeoutMillis, body, callback);
     } else if (!ids.mayCommit(id)) {
       commitOrResolve(id, timeoutMillis, body, callback);
-    } else if (TransactionIdTag.getTimeSource(id.uuid()) == TimeSource.LOCAL
-        && ids.hasNetworkTag(id)) {
-      commitAfterDate(id, timeoutMillis, body, callback);
+    } else if (ids.hasNetworkTag(id)
+        && TransactionIdTag.getTimeSource(id.uuid()) == TimeSource.NETWORK) {
+      startCall(id, timeoutMillis, body, callback);
     } else {
       checkOrigin(
           id,
           timeoutMillis,
           callback,
-          remainingMillis -> startCall(id, remainingMillis, body, callback));
+          remainingMillis -> commitAfterDate(id, remainingMillis, body, callback));
     }
   }
 
@@ -273,7 +282,7 @@ public final class Coordinator {
 
   /**
    * Commits {@code id}, which a local clock has dated, only once network time has reached that
-   * date. The watermark of every later import is then above it.
+   * date. Every later import or revival then expires it.
    */
   private void commitAfterDate(
       TransactionId id,
@@ -286,12 +295,20 @@ public final class Coordinator {
         timeoutMillis,
         isConnected -> {
           long remainingMillis = Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
-          long leadMillis = id.getCreationMillis() - context.clock().getIdMillis();
+          long leadMillis =
+              id.getCreationMillis()
+                  - context.clock().getIdMillis()
+                  - (ids.hasNetworkTag(id) ? 0 : MAX_FOREIGN_ID_LEAD_MILLIS);
           ResolvingBody resolution =
               new ResolvingBody(
-                  body, "was created before any node told the time, by a clock that is ahead");
+                  body,
+                  ids.hasNetworkTag(id)
+                      ? "was created before any node told the time, by a clock that is ahead"
+                      : "is dated ahead of network time by the clock that created it");
           if (!isConnected) {
             startCall(id, /* timeoutMillis= */ 0, resolution, callback);
+          } else if (precedesRetentionPeriod(id)) {
+            startResolution(id, remainingMillis, resolution, callback);
           } else if (leadMillis <= 0) {
             commitOrResolve(id, remainingMillis, body, callback);
           } else if (leadMillis <= remainingMillis / 2) {
@@ -441,9 +458,13 @@ public final class Coordinator {
 
   /**
    * Returns whether {@code id} may have committed in another network or generation, although this
-   * one has aborted it for an administrator or a timer, which cannot check a member's tag (R9).
+   * one has aborted it for its age, or for an administrator or a timer, which cannot check a
+   * member's tag (R9).
    */
   private boolean mayBeAbortedWrongly(TransactionId id) {
+    if (precedesRetentionPeriod(id)) {
+      return true;
+    }
     if (!id.belongsToMember() || ids.hasNetworkTag(id)) {
       return false;
     }
@@ -456,6 +477,13 @@ public final class Coordinator {
     return ids.hasEarlierTag(id)
         ? id.getCreationMillis() >= Branches.getAdoptionMillis(route.wire())
         : id.getCreationMillis() < route.wire().getImportWatermarkMillis();
+  }
+
+  /** The owners have no watermark that expires such an ID until their network is that old. */
+  private boolean precedesRetentionPeriod(TransactionId id) {
+    return context.clock().isSynchronized()
+        && context.clock().getMillis() - id.getCreationMillis() > retentionMillis
+        && foreignIds.containsId(ByteString.copyFrom(id.toByteArray()));
   }
 
   /** Passes whether an export was ever imported, or null if a quorum is unavailable. */

@@ -77,6 +77,9 @@ public final class SimulatedClient extends SimulatedPeer {
                     () -> List.copyOf(bootstrapPeers),
                     cluster.getIdScope(),
                     cluster.getSettings().getLayout()));
+    session
+        .getCoordinator()
+        .setRetentionMillis(cluster.getSettings().genesis().getRetentionMillis());
   }
 
   /** Returns the state machine. Calls on it belong in {@link #execute} and are not recorded. */

@@ -55,18 +55,39 @@ final class ForeignIdScenarioTest extends ShardedScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "old-id-commits-in-new-network", withExceptions = KnownBugError.class)
   void newNetworkExpiresIdFromBeforeRetentionPeriod() {
     startCluster(3);
     long millis = createForeignId().getCreationMillis() - Duration.ofDays(8).toMillis();
     TransactionId id = TransactionId.create(millis, random);
 
     TransactionResult result = startCommit(addClient(), id, APPEND).awaitResult();
-    startCommit(addClient(), id, APPEND).awaitResult();
 
-    assertThat(cluster.readRecords(List.of(KEY)).get(KEY)).isIn("10", "10x");
-    KnownBugError.throwIf(result.isCommitted());
     assertThat(result).isEqualTo(new TransactionResult.Expired(id));
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    assertThat(addClient().startPeekOutcome(id).awaitResult()).isEqualTo(Outcome.EXPIRED);
+    verifyRecord(1, "10");
+  }
+
+  /** A library's clock is ahead, and the revival loses the receipt. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 3_600})
+  void retryOfPostdatedIdAppliesNoSecondTimeAfterRevival(int leadSeconds) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    long millis = createForeignId().getCreationMillis() + 1_000L * leadSeconds;
+    TransactionId id = TransactionId.create(millis, random);
+    nodeC.crash();
+    TransactionResult result = startCommit(addClient(), id, APPEND).awaitResult();
+    assertThat(result.isCommitted()).isEqualTo(leadSeconds == 12);
+    nodeA.crash();
+    nodeB.crash();
+    nodeC.start();
+    cluster.setBootstrapNodes(List.of(nodeC));
+    runSeconds(15);
+    recoverShards();
+
+    assertThat(startCommit(addClient(), id, APPEND).awaitResult().isCommitted()).isFalse();
+    assertThat(resolveOutcome(id))
+        .isEqualTo(result.isCommitted() ? Outcome.EXPIRED : Outcome.ABORTED);
   }
 
   @Test
