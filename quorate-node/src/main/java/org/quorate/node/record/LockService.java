@@ -140,7 +140,7 @@ final class LockService {
   void handleRequest(Peer sender, Message message) {
     LockRequest request = message.getLockRequest();
     boolean exceedsSenderLimit = holders.exceedsSenderLimit(sender, request.getAttemptId());
-    VoteCopyBudget budget = new VoteCopyBudget(context.peer().routes(), sender, request);
+    VoteCopyBudget budget = new VoteCopyBudget(context.peer(), sender, request);
     List<Vote> votes = new ArrayList<>(request.getEntriesCount());
     for (LockRequest.Entry entry : request.getEntriesList()) {
       long position = context.rows().getPosition(entry.getKey());

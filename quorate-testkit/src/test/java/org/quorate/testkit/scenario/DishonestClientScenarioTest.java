@@ -18,13 +18,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.LargeValues;
@@ -52,7 +52,6 @@ import org.quorate.protocol.wire.ValueOffer;
 import org.quorate.protocol.wire.ValuePiece;
 import org.quorate.protocol.wire.ValueReference;
 import org.quorate.protocol.wire.Votes;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.DishonestClient;
 import org.quorate.testkit.simulation.DishonestClient.AttemptName;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -477,7 +476,8 @@ final class DishonestClientScenarioTest extends MemberScenario {
         createLock(own, encodeText("calendar/new"), LockRequest.Mode.UPGRADE, createPut(0, "x"))
             .getLockRequest()
             .toBuilder()
-            .setLearner(UNKNOWN_PEER.encode());
+            .setLearner(UNKNOWN_PEER.encode())
+            .addAllBackups(Collections.nCopies(4, UNKNOWN_PEER.encode()));
     sendAndWait(Message.newBuilder().setLockRequest(request));
     assertThat(sent).singleElement().matches(Message::hasVoteCopy);
     sent.clear();
@@ -493,7 +493,6 @@ final class DishonestClientScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "member-amplifies-and-floods", withExceptions = KnownBugError.class)
   void ownerSendsUnknownPeerNoMoreBytesThanRequestHas() {
     writeRecords(Map.of(CALENDAR, "x".repeat(300)));
     List<Message> sent = recordMessagesToUnknownPeer();
@@ -511,8 +510,7 @@ final class DishonestClientScenarioTest extends MemberScenario {
 
     int requestBytes = request.build().getSerializedSize();
     int sentBytes = sent.stream().mapToInt(Message::getSerializedSize).sum();
-    assertThat(sentBytes).isLessThanOrEqualTo(8 * requestBytes);
-    KnownBugError.throwIf(sentBytes > requestBytes);
+    assertThat(sentBytes).isLessThanOrEqualTo(requestBytes);
   }
 
   @Test
