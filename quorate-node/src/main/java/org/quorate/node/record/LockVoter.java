@@ -17,7 +17,6 @@ import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Escrow;
-import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.LockBreaks;
@@ -52,13 +51,13 @@ final class LockVoter {
   record QueueState(boolean hasOlderWaiter, Iterable<Claim> admittedClaims, boolean isAdmitted) {}
 
   private static final int MAX_LOCK_COUNT = 2_048;
-  private static final int MAX_LARGE_LOCK_BYTES = HeapLimits.scaleBytes(20 << 20);
   private static final int MAX_DECLINED_KEY_COUNT = 1_024;
 
   private final OwnerContext context;
   private final LockTable locks;
   private final LockHolders holders;
   private final BreakAcceptor breaks;
+  private final LockMemory memory;
 
   /** The timestamp of the version that a transaction last read from a key without writing. */
   private final Map<ByteString, Long> declinedTimestamps = new BoundedMap<>(MAX_DECLINED_KEY_COUNT);
@@ -68,7 +67,12 @@ final class LockVoter {
     this.context = context;
     this.locks = context.rows().getLockTable();
     this.holders = holders;
-    context.peer().environment().load().setSaturationCheck(() -> isFull(/* isLarge= */ false));
+    this.memory = new LockMemory(locks::getByteCount, holders::containsAttempt);
+    context
+        .peer()
+        .environment()
+        .load()
+        .setSaturationCheck(() -> context.store().isBacklogged() || memory.isFull());
   }
 
   static LockTable.Ticket createTicket(LockRequest request) {
@@ -214,7 +218,7 @@ final class LockVoter {
         || isSuperseded(entry, row.getLock(request.getAttemptId()))) {
       return Vote.Kind.LATE;
     }
-    if (isOverloaded(row, row.getLock(request.getAttemptId()), change)) {
+    if (isOverloaded(row, request.getAttemptId(), change)) {
       return Vote.Kind.OVERLOADED;
     }
     if (entry.getMode() == LockRequest.Mode.UPGRADE) {
@@ -327,7 +331,8 @@ final class LockVoter {
   }
 
   /** Deletions and their receipts pass the disk limit, because they are how users free space. */
-  private boolean isOverloaded(LiveRow row, @Nullable RecordLock own, Change change) {
+  private boolean isOverloaded(LiveRow row, long attemptId, Change change) {
+    RecordLock own = row.getLock(attemptId);
     boolean addsData =
         (own == null || !own.hasChange())
             && (Records.isShared(change) || change.getReplace().hasValue());
@@ -337,14 +342,10 @@ final class LockVoter {
     return context.store().isBacklogged()
         || (addsData && !Keys.isReceiptKey(row.getKey()) && context.store().exceedsDiskLimit())
         || ((own == null || addsData)
-            && (isFull(addedBytes > LargeValues.MAX_INLINE_BYTES)
+            && ((addedBytes > LargeValues.MAX_INLINE_BYTES
+                    ? !memory.admitLargeLock(attemptId)
+                    : memory.isFull())
                 || row.getLocks().size() >= MAX_LOCK_COUNT));
-  }
-
-  /** Large values leave a third of the memory for locks to the other transactions. */
-  private boolean isFull(boolean isLarge) {
-    return context.store().isBacklogged()
-        || locks.getByteCount() > (isLarge ? 2L : 3L) * MAX_LARGE_LOCK_BYTES / 2;
   }
 
   private void describeRecord(LiveRow row, List<RecordLock> predecessors, Vote.Builder vote) {
