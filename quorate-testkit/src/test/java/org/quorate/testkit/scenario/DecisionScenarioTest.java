@@ -158,13 +158,16 @@ class DecisionScenarioTest extends Scenario {
   void fetchesMissedCommitUntilCoOwnersHaveAppliedIt() {
     startCluster(3);
     dropMessages(LOCK_REQUEST.and(matchRecipients(nodeC)).or(RANGE_REPLY).or(RECOVERY));
-    MessageRule outcomes = holdMessages(ANNOUNCEMENT.and(matchRecipients(nodeA, nodeB)));
+    MessageRule outcomes =
+        holdMessages(ANNOUNCEMENT.or(Messages.REGISTER_REPLY).and(matchRecipients(nodeA, nodeB)));
     assertCommitted(startCommit(createCheckedPut("9")));
 
     awaitMessage(
         matchRecipients(nodeC)
             .and(envelope -> envelope.message().getFetchReply().getCoveredCount() > 0));
     assertThat(getStoredRecord(nodeC, KEY).getVersion()).isOne();
+    // Another announcement would start another fetch.
+    dropMessages(ANNOUNCEMENT.and(matchRecipients(nodeC)));
     cluster.runFor(Duration.ofMillis(30));
     outcomes.release();
 
