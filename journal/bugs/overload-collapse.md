@@ -101,7 +101,11 @@ Those were copies of one first round and of one route request, so it spent sever
 The wrong guess was that the route requests, the most frequent message, were the cause. With the short turn, 12 more seeds had 106 to 166 commits, and 8 more a last refusal after 1.8 to 4.4 s.
 Before conditional writes, the first column had 225 to 256.
 
-**Test.** `FairQueueTest#servesEachClientOnceBeforeRetransmissions` covers the turn. `CpuOverloadScenarioTest` has the regression tests, among them
+**A sixth cause.** With conditional writes, each owner copies its vote to four backups, and the 7 nodes stayed 96% busy at the base load. A client that knows of an overload now proposes
+after the votes, with no backups, if it has read-locked all of its keys. That costs half a round trip. At 20 times, 10 seeds had 252 to 414 commits, and a last refusal after 2.0 to 6.4 s.
+With the change, 15 seeds had 316 to 641, and 1.6 to 4.8 s. The test allows 5 s, so its margin is small.
+
+**Test.** `FairQueueTest#servesEachClientOnceBeforeRetransmissions` covers the turn, and `OverloadScenarioTest#commitUsesNoBackupsUnderOverload` the backups. `CpuOverloadScenarioTest` has the regression tests, among them
 `verySlowNodesSettleEveryIdOfFloodAndServeAgain`. `LoadStepScenarioTest.keepsCommittingAfterStepFromManyClients`
 is expected to fail: in seconds 2 to 7 of a step from 25 to 500 calls a second from 4,000 clients, few calls commit.
 From 50 clients, 139 did. `commitsAgainWhileStepFromManyClientsLasts` has 8 commits without the last fix.

@@ -44,6 +44,21 @@ class OverloadScenarioTest extends Scenario {
   private int keysPerCall = 1;
 
   @Test
+  void commitUsesNoBackupsUnderOverload() {
+    startCluster(7);
+    SimulatedClient client = addClient();
+    client.setStepListener(
+        step -> client.getSession().getRequester().getPolicy().setOverloaded(true));
+    List<Envelope> requests = watchMessages(Messages.LOCK_REQUEST);
+
+    assertCommitted(startTransaction(client, createReadAndCommit(KEY, createBlindPut("9"))));
+
+    assertThat(requests)
+        .extracting(request -> request.message().getLockRequest().getBackupsCount())
+        .containsOnly(0);
+  }
+
+  @Test
   void refusesNewCallsWithoutLocksAndRecovers() {
     startLoadedCluster();
     SimulatedClient client = addClient();

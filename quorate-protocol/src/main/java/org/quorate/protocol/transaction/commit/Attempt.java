@@ -343,7 +343,8 @@ public final class Attempt implements RegisterCall.Listener {
     boolean isReadLocked = hasReceiptLock && writeSet.getVotedKeys().isEmpty();
     LockRequest.Builder request =
         requests.createLockRequest(isReadLocked ? 0 : requests.computeVoteTimestamp());
-    if (writeSet.hasConditions()) {
+    // R11: backups save half a round trip, and about double the owners' messages.
+    if (writeSet.hasConditions() && !(isReadLocked && context.requester().hasRecentOverload())) {
       request.addAllBackups(owners.selectDecisionOwners(BACKUP_COUNT));
     }
     request.setAbortsTransaction(receipt.getAborted());
