@@ -54,4 +54,9 @@ therefore opens the shard, also after a pause, although the command has failed.
 **Fixed: the report.** The command said that the shard "stays closed" in that case. It now calls the result unknown, names the owner, and says to start no lost owner until a second run
 has reached that node or its directory is erased (`UnopenedRevivalScenarioTest#replyToLastRequestIsLost` checks the text).
 
+**Built, and not kept: a conflict with a lost chain that has resumed since.** An opened route kept its lost epoch and the time of its merge, every resumption got a time, and a later resumption of the lost
+chain was a conflict. In `replyToLastRequestIsLost` the conflict appeared, but `--keep` found no copy of the lost branch. Two of the other scenarios in 30 classes failed too: a row of an abandoned revival entered the earlier
+generation (`RevivedStagingScenarioTest`), and a revival was refused (`RevivedAcceptScenarioTest`). None of the three was diagnosed, so the idea is not ruled out.
+It also stops a serving shard for owners that have resumed without a commit, and does not cover a majority that was only cut off.
+
 **Open conditions.** The command's result is unknown because its last request, which opens the shard, gets no reply. The lost owners then return and commit. If the new owner opens the shard before it hears of them, those commits are set aside.
