@@ -8,6 +8,8 @@
 
 **Fix.** After the first failed snapshot, it reads each key by itself (`ImportReader`). It never needed a snapshot, because each write checks its own version.
 
+**A wrong first version** started those reads for up to 32 batches at once, which exceeded `maxAsyncCallCount` with 20,000 records (`import-key-reads-exceed-async-limit`, from a model-run tester). At most 192 are now in flight.
+
 **Cost.** One timeout before that switch, and a message for each key afterwards. An import whose shard has no quorum fails after two timeouts, not one.
 
 The same test noted that the advice to pass `--overwrite` would roll back the healthy shards. It now says so.

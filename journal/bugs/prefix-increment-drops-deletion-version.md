@@ -8,6 +8,9 @@
 
 **Fix.** Such a deletion leaves an internal marker, named after its source network, prefix, hash and version (`DeletionMarkers`). `--overwrite-older` skips a marked deletion and names the key.
 
+**A wrong first version** put the marker at a position of its own, and a model-run tester showed that it outlived its key's shard (`marker-keeps-deleted-record`). After `recover --create-empty`,
+an import of the base and an increment left 8 of 40 deleted records live. A marker now has the position in its hashed key (`DeletionMarkersTest`). For a key with `/~/` from the other layout that is another shard, so its deletion can still be skipped and named after such a loss.
+
 | Rejected on paper | Why |
 |---|---|
 | A tombstone for every deletion, so that the later commit gets version 3 | A key outside the prefix would no longer be new: an expected version of 0 would fail, and another import would skip it. |

@@ -7,6 +7,7 @@ import static org.quorate.client.ImportSelection.computeHash;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -14,11 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.quorate.api.HashedKeys;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
 import org.quorate.protocol.KeyLayout;
+import org.quorate.protocol.Keys;
 
 /**
  * Remembers the hashed deletions of an export under a prefix that have matched no record. Their
@@ -33,16 +34,21 @@ final class DeletionMarkers {
    * @param isMatched whether the input or the store has a record of its key under that prefix
    */
   record Deletion(String key, long version, String network, String prefix, boolean isMatched) {
-    /** The same deletion has the same marker in every export of its network and prefix. */
+    /**
+     * The same deletion has the same marker in every export of its network and prefix. It has the
+     * position of {@code key}, so that a shard which loses the key's history loses the marker too.
+     */
     String computeMarkerKey() {
-      return HashedKeys.hashKey(
+      HashCode name =
           Hashing.sha256()
               .newHasher()
               .putBytes(computeHash(key).toByteArray())
               .putLong(version)
               .putString(network + " " + prefix, UTF_8)
-              .hash()
-              .toString());
+              .hash();
+      return Keys.decodeKey(
+          Keys.createHashedKey(
+              Keys.computePosition(Keys.encodeKey(key)), computeHash(name.toString())));
     }
   }
 

@@ -8,8 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
 
 class ImportReaderTest {
@@ -36,6 +42,38 @@ class ImportReaderTest {
     assertThatThrownBy(() -> readRecords(keys -> keys.contains("bb")))
         .isInstanceOf(UnavailableException.class)
         .hasMessage("no snapshot of [bb]");
+  }
+
+  @Test
+  @Timeout(120)
+  void concurrentBatchesStayBelowLimitOfAsyncCalls() throws InterruptedException {
+    readRecords(keys -> keys.size() > 1);
+    List<String> batch =
+        IntStream.range(0, Limits.MAX_RECORD_COUNT).mapToObj(Integer::toString).toList();
+    CompletableFuture<Map<String, VersionedValue>> reply = new CompletableFuture<>();
+    AtomicInteger readCount = new AtomicInteger();
+    Runnable task =
+        () ->
+            reader.readRecords(
+                batch,
+                keys -> {
+                  readCount.incrementAndGet();
+                  return reply;
+                });
+    List<Thread> threads = Stream.generate(() -> new Thread(task)).limit(8).toList();
+
+    threads.forEach(Thread::start);
+    while (threads.stream().anyMatch(thread -> thread.getState() != Thread.State.WAITING)) {
+      TimeUnit.MILLISECONDS.sleep(10);
+    }
+    int pendingCount = readCount.get();
+    reply.complete(Map.of());
+    for (Thread thread : threads) {
+      thread.join();
+    }
+
+    assertThat(pendingCount).isLessThan(ClientOptions.DEFAULT.maxAsyncCallCount());
+    assertThat(readCount).hasValue(threads.size() * batch.size());
   }
 
   private Map<String, VersionedValue> readRecords(Predicate<List<String>> isFailing) {
