@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
-import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.Region;
@@ -20,7 +19,6 @@ import org.quorate.protocol.transaction.AbortedReceipts;
 import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ReviveReply.Result;
-import org.quorate.protocol.wire.Route;
 
 /**
  * A node's part in expiring the commits whose first write only lost owners had.
@@ -36,24 +34,12 @@ final class LostCommits {
 
   private LostCommits() {}
 
-  /** Passes each of {@code commits} whose first write the {@code revived} shard lacks. */
+  /** Passes each of {@code commits} whose first write the closed {@code shard} lacks. */
   static Result findLostWrites(
       ShardContext context,
-      Route revived,
+      long shard,
       List<CommitListReply.Entry> commits,
       Consumer<CommitListReply.Entry> onLost) {
-    Replica replica = RevivalCompletion.findRevivedReplica(context, revived);
-    if (replica == null) {
-      return Result.FAILED;
-    }
-    if (!replica.isActive()) {
-      return Result.PENDING;
-    }
-    if (!replica.getConfiguration().hasPendingRevival()) {
-      // Another command has checked the commits and opened the shard.
-      return Result.DONE;
-    }
-    long shard = replica.getShard();
     Set<LockedWrite> lockedWrites = new HashSet<>();
     for (LiveRow row :
         context.rows().getPendingRows(Shards.getStart(shard), Shards.getEnd(shard))) {

@@ -3,7 +3,7 @@ package org.quorate.node.restore;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.LiveRow;
@@ -70,29 +70,27 @@ public final class RevivalCompletion {
     return raisedRecordCount;
   }
 
-  /** Returns the acting replica that continues the {@code revived} route, or null. */
-  static @Nullable Replica findRevivedReplica(ShardContext context, Route revived) {
+  /** Answers with {@code step} if the {@code revived} shard is active here and still closed. */
+  static Result runIfClosed(ShardContext context, Route revived, Function<Replica, Result> step) {
     Replica replica = context.replicas().findLatestReplica(Shards.getStart(revived.getShard()));
-    return replica == null
-            || !replica.isActing()
-            || Epochs.getGeneration(replica.getId().getEpoch())
-                != Epochs.getGeneration(revived.getEpoch())
-        ? null
-        : replica;
-  }
-
-  /** Answers a FINISH request for the {@code revived} route. */
-  Result pollCompletion(Route revived) {
-    Replica replica = findRevivedReplica(context, revived);
-    if (replica == null) {
+    if (replica == null
+        || !replica.isActing()
+        || Epochs.getGeneration(replica.getId().getEpoch())
+            != Epochs.getGeneration(revived.getEpoch())) {
       return Result.FAILED;
     }
     if (!replica.isActive()) {
       return Result.PENDING;
     }
-    if (!replica.getConfiguration().hasPendingRevival()) {
-      return Result.DONE;
-    }
+    return replica.getConfiguration().hasPendingRevival() ? step.apply(replica) : Result.DONE;
+  }
+
+  /** Answers a FINISH request for the {@code revived} route. */
+  Result pollCompletion(Route revived) {
+    return runIfClosed(context, revived, this::startNextStep);
+  }
+
+  private Result startNextStep(Replica replica) {
     if (replica.getConfiguration().getPendingRevival().getTakesLostWrites()
         || isRaisedByReplica.getOrDefault(replica, false)) {
       replica.getHandoff().requestRevivalStep();

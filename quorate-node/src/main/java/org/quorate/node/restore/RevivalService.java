@@ -92,8 +92,15 @@ public final class RevivalService {
           case CONFIRM -> confirmMerge(request.getConfiguration());
           case FINISH -> completion.pollCompletion(route);
           case FIND_LOST_WRITES ->
-              LostCommits.findLostWrites(
-                  context, route, request.getCommitsList(), answer::addLostCommits);
+              RevivalCompletion.runIfClosed(
+                  context,
+                  route,
+                  replica ->
+                      LostCommits.findLostWrites(
+                          context,
+                          replica.getShard(),
+                          request.getCommitsList(),
+                          answer::addLostCommits));
           case EXPIRE_COMMITS -> LostCommits.expireCommits(context, request.getCommitsList());
           case OPEN -> requestOpening(request.getConfiguration());
           case MARK_IMPORT -> requestImportMark(route, request.getExportMillis());
