@@ -6,9 +6,12 @@
 
 **Cause.** `HttpFunctionCall` asks for locks only after a stale `PUT`. A conflict between two reads leaves `holdMillis` at 0, and no execution gets further.
 
-**Fix.** Either kind of conflict makes the rerun lock. That alone would starve a function that declines: it has to rerun without locks, and conflicts between its reads again.
-A rerun therefore fetches all keys of the previous execution with its first read. The TypeScript client does the same.
+**Fix.** Either kind of conflict makes the rerun lock. That alone would starve a function that declines: it had to rerun without locks, and conflicted between its reads again.
+A decline or an exception on several locked records now counts if a plain snapshot, read while the locks last, equals them. The TypeScript client does the same.
 
-**Cost.** A rerun may fetch and lock a record that it no longer needs.
+**Failed attempt.** A rerun at first fetched all keys of the previous execution with its first read. A second independent, model-run test starved a function whose second key depends on
+the first value: the gateway released the locks, because the next read lacked a locked key.
 
-**Tests.** `HttpProgressTest`: `functionWithTwoReadsTakesLocks` and `functionWithTwoReadsDeclinesBesideRival`.
+**Cost.** One snapshot for such an ending, in place of a rerun.
+
+**Tests.** `HttpProgressTest`: `functionWithTwoReadsTakesLocks`, `functionWithTwoReadsDeclinesBesideRival` and `rerunLocksOnlyKeysThatItReads`; and `FunctionOrderTest`.

@@ -1,4 +1,4 @@
-import { computeHoldMs, createCallTag, FunctionLocks } from "./function-locks.js";
+import { createCallTag, ExecutionTimer, FunctionLocks } from "./function-locks.js";
 import {
   addParameter,
   addTimeout,
@@ -12,7 +12,8 @@ import {
   waitForBackoff,
 } from "./http.js";
 import { runUnnested } from "./nesting.js";
-import { createConflict, Execution, type Transaction } from "./transaction.js";
+import { runExclusively } from "./stream-slots.js";
+import { createConflict, Execution, findChangedKey, type Transaction } from "./transaction.js";
 import type {
   ChangeOptions,
   ChangePage,
@@ -56,6 +57,12 @@ function createMismatch(id: string, key: string): Refusal {
   return { ...conflict, kind: "version_mismatch", key };
 }
 
+function throwIfPermanent(error: unknown): undefined {
+  if (isPermanent(error)) {
+    throw error;
+  }
+}
+
 function createResolution(id: string): HttpRequest {
   return { method: "POST", target: `transactions/${encodeURIComponent(id)}/resolve` };
 }
@@ -72,13 +79,8 @@ export class QuorateClient {
 
   constructor(options: ClientOptions) {
     this.#http = new Http(options);
-    this.#watches = new Watches(this.#http, async (keys) =>
-      decodeSnapshot(
-        await this.#fetchWithRetries<SnapshotJson>(
-          encodeKeyRequest("snapshot", keys),
-          this.#computeDeadline(),
-        ),
-      ),
+    this.#watches = new Watches(this.#http, (keys) =>
+      this.#fetchSnapshot(keys, this.#computeDeadline()),
     );
     this.#timeoutMs = options.timeoutMs ?? 20_000;
     if (!(this.#timeoutMs > 0 && this.#timeoutMs <= 86_400_000)) {
@@ -170,54 +172,47 @@ export class QuorateClient {
     const deadline = this.#computeDeadline();
     // The end of the timeout is kept for turning a contended call into a definite refusal.
     const rerunDeadline = deadline - Math.min(this.#timeoutMs / 4, MAX_RESERVE_MS);
-    let previousKeys: readonly string[] = [];
     let locks: FunctionLocks | undefined;
     for (let retryCount = 0; ; retryCount++) {
-      const readTimes: number[] = [];
+      const timer = new ExecutionTimer();
       const currentLocks = locks;
       const execution = new Execution(
         async (keys) => {
-          const snapshot = await this.#readSnapshot(keys, deadline, currentLocks);
-          readTimes.push(performance.now());
+          timer.endInterval();
+          const snapshot = await (currentLocks
+            ? this.#lockRecords(keys, rerunDeadline, currentLocks)
+            : this.#readSnapshot(keys, deadline));
+          timer.recordRead();
           return snapshot;
         },
         () => this.#readTime(deadline),
-        previousKeys,
       );
-      const { result, needsLocks } = await this.#runExecution(
-        execution,
-        body,
-        options,
-        deadline,
-        locks,
-      );
+      const ending = execution.runFunction(body).finally(() => timer.endInterval());
+      const result = await this.#finishExecution(execution, ending, options, deadline, locks);
       if (result.outcome !== "refused" || result.reason !== "conflict" || !execution.canRerun()) {
         return result;
       }
-      const holdMs = computeHoldMs(
-        readTimes.at(execution.isStale() ? -2 : -1) ?? performance.now(),
-      );
-      previousKeys = execution.getRequestedKeys();
+      const holdMs = timer.computeHoldMs(execution.isStale());
       await waitForBackoff(retryCount);
       if (performance.now() >= rerunDeadline) {
         return result;
       }
-      locks = needsLocks ? new FunctionLocks(await this.#createId(deadline), holdMs) : undefined;
+      locks = holdMs ? new FunctionLocks(await this.#createId(deadline), holdMs) : undefined;
     }
   }
 
-  /** Runs `body` once, and ends its ID. `needsLocks` applies to the rerun after a conflict. */
-  async #runExecution(
+  /** Commits or aborts the ID of `execution`, whose function ends with `ending`. */
+  async #finishExecution(
     execution: Execution,
-    body: (transaction: Transaction) => void | Promise<void>,
+    ending: Promise<void>,
     options: RunOptions,
     deadline: number,
     locks: FunctionLocks | undefined,
-  ): Promise<{ result: TransactionResult; needsLocks: boolean }> {
+  ): Promise<TransactionResult> {
     // Without locks, the ID arrives while the function reads, so it costs no round trip.
     const [id, failure] = await Promise.all([
       locks?.id ?? this.#createId(deadline),
-      execution.runFunction(body).then(
+      ending.then(
         () => undefined,
         (error) => (locks ? { error } : Promise.reject(error)),
       ),
@@ -225,22 +220,29 @@ export class QuorateClient {
     const refusal = execution.findRefusal(id);
     if (!failure && !refusal) {
       await options.onTransactionId?.(id);
-      const result = await this.#commit(id, execution.buildRequest(), deadline, locks);
-      return { result, needsLocks: true };
+      return this.#commit(id, execution.buildRequest(), deadline, locks);
     }
-    // Only a commit proves that the locks were held, so any other ending needs a rerun without.
-    const isUnproven = locks !== undefined && execution.hasSeveralRecords() && !execution.isStale();
+    const isOutdated =
+      locks && !execution.isStale() && !(await this.#validateReads(execution.getReads(), deadline));
+    const conflict = createConflict(id, "the function has ended on records that may have changed");
     const result = await this.#abortId(
-      refusal && !isUnproven
-        ? refusal
-        : createConflict(id, "the function has ended on records that may have changed"),
+      isOutdated ? conflict : (refusal ?? conflict),
       deadline,
       locks,
     );
-    if (failure && !isUnproven) {
+    if (failure && !isOutdated) {
       throw failure.error;
     }
-    return { result, needsLocks: !isUnproven };
+    return result;
+  }
+
+  /** Only a commit proves that locks were held, so any other ending needs an equal snapshot. */
+  async #validateReads(reads: Snapshot, deadline: number): Promise<boolean> {
+    if (reads.size <= 1) {
+      return true;
+    }
+    const snapshot = await this.#fetchSnapshot([...reads.keys()], deadline).catch(throwIfPermanent);
+    return snapshot !== undefined && findChangedKey(reads, snapshot) === undefined;
   }
 
   /** Returns the final outcome of `id`, and aborts it unless it has committed. */
@@ -351,25 +353,39 @@ export class QuorateClient {
     }
   }
 
-  async #readSnapshot(
+  async #fetchSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {
+    const request = encodeKeyRequest("snapshot", keys);
+    return decodeSnapshot(await this.#fetchWithRetries<SnapshotJson>(request, deadline));
+  }
+
+  async #readSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {
+    const snapshot = await this.#fetchSnapshot(keys, deadline);
+    await this.#watches.recordDeferredRead(snapshot, deadline);
+    return snapshot;
+  }
+
+  /** Returns nothing if no answer has come by `deadline`. */
+  async #lockRecords(
     keys: readonly string[],
     deadline: number,
-    locks?: FunctionLocks,
-  ): Promise<Snapshot> {
-    const request = encodeKeyRequest("snapshot", keys);
-    if (!locks) {
-      const snapshot = decodeSnapshot(
-        await this.#fetchWithRetries<SnapshotJson>(request, deadline),
+    locks: FunctionLocks,
+  ): Promise<Snapshot | undefined> {
+    const request = locks.addLockParameters(encodeKeyRequest("snapshot", keys));
+    const fetchAnswer = () =>
+      retryUntil(deadline, () =>
+        this.#http.fetchJson<SnapshotJson>(
+          addTimeout(locks.addHolder(request), deadline),
+          deadline,
+        ),
       );
-      await this.#watches.recordDeferredRead(snapshot, deadline);
-      return snapshot;
+    // A holder of locks must not queue behind a read that waits for them.
+    const answer = await (locks.hasHolder()
+      ? fetchAnswer()
+      : runExclusively(this.#http.getBaseUrl().origin, deadline, fetchAnswer)
+    ).catch(throwIfPermanent);
+    if (!answer) {
+      return undefined;
     }
-    const answer = await retryUntil(deadline, () =>
-      this.#http.fetchJson<SnapshotJson>(
-        addTimeout(locks.addHolder(locks.addLockParameters(request)), deadline),
-        deadline,
-      ),
-    );
     locks.setHolder(answer.lock_holder);
     const snapshot = decodeSnapshot(answer);
     // Rivals wait for the locks, so a locked read waits for no watch.

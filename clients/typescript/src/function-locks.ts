@@ -14,12 +14,36 @@ export function createCallTag(): number {
   return 1 + Math.floor(Math.random() * MAX_CALL_TAG);
 }
 
-/** Returns for how long a rerun needs its locks, if its predecessor last read at `readTime`. */
-export function computeHoldMs(readTime: number): number {
-  return Math.min(
-    Math.max(Math.ceil(2 * (performance.now() - readTime)), MIN_HOLD_MS),
-    MAX_HOLD_MS,
-  );
+/** Measures one execution, so that its rerun keeps its locks for long enough. */
+export class ExecutionTimer {
+  /** When each read has ended. */
+  readonly #readTimes: number[] = [];
+  #maxComputeMs = 0;
+
+  recordRead(): void {
+    this.#readTimes.push(performance.now());
+  }
+
+  /** Notes that the function reads again, or has ended. */
+  endInterval(): void {
+    const now = performance.now();
+    this.#maxComputeMs = Math.max(this.#maxComputeMs, now - (this.#readTimes.at(-1) ?? now));
+  }
+
+  /**
+   * Returns the hold for a rerun, or nothing if the function outlasts every hold. The owners would then
+   * abort its ID. `isStale` means that the latest read has found the conflict.
+   */
+  computeHoldMs(isStale: boolean): number | undefined {
+    const now = performance.now();
+    const elapsedMs = Math.max(
+      now - (this.#readTimes.at(isStale ? -2 : -1) ?? now),
+      this.#maxComputeMs,
+    );
+    return this.#maxComputeMs > MAX_HOLD_MS
+      ? undefined
+      : Math.min(Math.max(Math.ceil(2 * elapsedMs), MIN_HOLD_MS), MAX_HOLD_MS);
+  }
 }
 
 /** The locks of one execution, which has its own transaction ID. */
@@ -40,6 +64,11 @@ export class FunctionLocks {
       request,
       `transaction=${id}&call_tag=${this.callTag}&hold_ms=${this.holdMs}`,
     );
+  }
+
+  /** Returns whether a gateway has granted the latest read its locks. */
+  hasHolder(): boolean {
+    return this.#holder !== undefined;
   }
 
   /** Notes the gateway that has the locks now, if any. */

@@ -1,4 +1,5 @@
 // A browser opens at most 6 HTTP/1.1 connections to one host, and each stream occupies one.
+// So does a read that waits for its locks.
 
 /** Leaves two connections to the other requests. */
 const MAX_STREAM_COUNT = 4;
@@ -63,4 +64,33 @@ export async function reserveStream(origin: string): Promise<(() => void) | unde
     }
   }
   return undefined;
+}
+
+/** Settles when the latest exclusive request of this page has ended. */
+let latestTurn: Promise<unknown> = Promise.resolve();
+
+/**
+ * Runs `request`, which may wait for a lock, after all others like it at `origin`. Several of them would
+ * leave no connection for the commit that ends the lock.
+ */
+export function runExclusively<T>(
+  origin: string,
+  deadline: number,
+  request: () => Promise<T>,
+): Promise<T> {
+  if (!isBrowser || multiplexedOrigins.has(origin)) {
+    return request();
+  }
+  observeProtocol(origin);
+  const signal = AbortSignal.timeout(Math.max(Math.ceil(deadline - performance.now()), 0));
+  if (navigator.locks) {
+    return navigator.locks.request(`quorate locked read at ${origin}`, { signal }, request);
+  }
+  const previousTurn = latestTurn;
+  const timeout = new Promise((_, reject) =>
+    signal.addEventListener("abort", () => reject(signal.reason)),
+  );
+  const result = Promise.race([previousTurn, timeout]).then(request);
+  latestTurn = Promise.allSettled([previousTurn, result]).then(() => {});
+  return result;
 }

@@ -63,6 +63,11 @@ export function createConflict(id: string, detail: string): Refusal {
   };
 }
 
+/** Returns a key of `reads` that has another version in `snapshot`. */
+export function findChangedKey(reads: Snapshot, snapshot: Snapshot): string | undefined {
+  return [...reads].find(([key, { version }]) => snapshot.get(key)?.version !== version)?.[0];
+}
+
 function copyValue(value: Value): Value {
   return value instanceof Uint8Array ? new Uint8Array(value) : value;
 }
@@ -71,7 +76,7 @@ export class Execution implements Transaction {
   /** Whether a record changed between two reads, which voids this execution. */
   #isStale = false;
 
-  readonly #readSnapshot: (keys: readonly string[]) => Promise<Snapshot>;
+  readonly #readSnapshot: (keys: readonly string[]) => Promise<Snapshot | undefined>;
   readonly #readTime: () => Promise<Date>;
   #time?: Promise<Date>;
   #declineDetail?: string;
@@ -81,11 +86,7 @@ export class Execution implements Transaction {
   #isDelivering = false;
   #hasUnawaitedCall = false;
   readonly #scope = new FunctionScope();
-  /** The records that the function has asked for. */
   #snapshot: Snapshot = new Map();
-  /** The latest answer, which may have more keys. */
-  #fetched: Snapshot = new Map();
-  #requestedKeys: readonly string[];
   #latestRead: Promise<unknown> = Promise.resolve();
   readonly #writtenKeys = new Set<string>();
   readonly #puts = new Map<string, Value>();
@@ -93,25 +94,18 @@ export class Execution implements Transaction {
   readonly #additions = new Map<string, Addition>();
   readonly #suffixes = new Map<string, Value>();
 
-  /** The first read fetches all `previousKeys` if it has no others, so that no rival comes between. */
+  /** `readSnapshot` returns nothing if the execution has to end as a conflict. */
   constructor(
-    readSnapshot: (keys: readonly string[]) => Promise<Snapshot>,
+    readSnapshot: (keys: readonly string[]) => Promise<Snapshot | undefined>,
     readTime: () => Promise<Date>,
-    previousKeys: readonly string[],
   ) {
     this.#readTime = readTime;
     this.#readSnapshot = readSnapshot;
-    this.#requestedKeys = previousKeys;
   }
 
-  /** Returns the keys that the function has asked for, or `previousKeys` if there are none. */
-  getRequestedKeys(): readonly string[] {
-    return this.#requestedKeys;
-  }
-
-  /** Returns whether the reads come from a snapshot of several records. */
-  hasSeveralRecords(): boolean {
-    return this.#fetched.size > 1;
+  /** Returns the records that the function has read. */
+  getReads(): Snapshot {
+    return this.#snapshot;
   }
 
   /** Returns whether the function, which has ended, cannot have started another transaction. */
@@ -196,7 +190,7 @@ export class Execution implements Transaction {
   /** Returns the result if this execution must not be sent. */
   findRefusal(id: string): Refusal | undefined {
     if (this.#isStale) {
-      return createConflict(id, "a record changed between reads");
+      return createConflict(id, "a record changed between reads, or got no lock in time");
     }
     const detail = this.#declineDetail;
     return detail === undefined
@@ -259,20 +253,15 @@ export class Execution implements Transaction {
     if (keys.every((key) => this.#snapshot.has(key))) {
       return;
     }
-    const allKeys = [...new Set([...this.#snapshot.keys(), ...keys])];
-    const previousKeys = this.#requestedKeys;
-    this.#requestedKeys = allKeys;
-    if (!keys.every((key) => this.#fetched.has(key))) {
-      const isRepeated =
-        this.#snapshot.size === 0 && keys.every((key) => previousKeys.includes(key));
-      this.#fetched = await this.#readSnapshot(isRepeated ? previousKeys : allKeys);
-    }
-    const next = new Map([...this.#fetched].filter(([key]) => allKeys.includes(key)));
-    for (const [key, record] of this.#snapshot) {
-      if (next.get(key)?.version !== record.version) {
-        this.#isStale = true;
-        throw new Error(`"${key}" has changed since the transaction read it`);
-      }
+    const next = await this.#readSnapshot([...this.#snapshot.keys(), ...keys]);
+    const changedKey = next && findChangedKey(this.#snapshot, next);
+    if (!next || changedKey !== undefined) {
+      this.#isStale = true;
+      throw new Error(
+        next
+          ? `"${changedKey}" has changed since the transaction read it`
+          : "the read got no lock within the timeout",
+      );
     }
     this.#snapshot = next;
   }

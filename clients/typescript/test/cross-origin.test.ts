@@ -100,6 +100,39 @@ describe("a web app on another origin", { timeout: 300_000 }, () => {
     }
   });
 
+  test("commits concurrent functions on one key, with one locked read at a time", async () => {
+    const app = await openApp(allowedOrigin, { url: String(url[0]), invite, timeoutMs: 120_000 });
+
+    const { outcomes, maxReadCount } = await app.evaluate(async (client) => {
+      const send = fetch;
+      let readCount = 0;
+      let maxReadCount = 0;
+      globalThis.fetch = (target, init) => {
+        const weight = Number(String(target).includes("hold_ms"));
+        readCount += weight;
+        maxReadCount = Math.max(maxReadCount, readCount);
+        return send(target, init).finally(() => {
+          readCount -= weight;
+        });
+      };
+      const runIncrement = async (): Promise<string> => {
+        const { outcome } = await client.runTransaction(async (transaction) => {
+          const { value } = await transaction.get("calendar/count");
+          transaction.put("calendar/count", String(Number(value) + 1));
+        });
+        // A browser does not rerun a function during which a later call has committed.
+        return outcome === "refused" ? runIncrement() : outcome;
+      };
+      return {
+        outcomes: await Promise.all(Array.from({ length: 12 }, runIncrement)),
+        maxReadCount,
+      };
+    });
+
+    assert.deepEqual(outcomes, Array(12).fill("committed"));
+    assert.ok(maxReadCount <= 1, `${maxReadCount} locked reads were in flight`);
+  });
+
   test("is blocked if its origin is not listed", async () => {
     const app = await openApp(`http://127.0.0.1:${appPort}`, { url, invite, timeoutMs: 3_000 });
 

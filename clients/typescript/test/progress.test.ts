@@ -25,10 +25,19 @@ describe("a function on a busy key", { timeout: 300_000 }, () => {
   /** Returns a client after each of whose unlocked reads a rival appends "r" to `key`. */
   function createClient(key: string, send = fetch): QuorateClient {
     let rivalCount = 0;
+    let hasLocked = false;
     return network.createClient({
       fetch: async (url, init) => {
         const response = await send(url, init);
-        if (/snapshot(?!.*hold_ms)/.test(String(url)) && rivalCount++ < MAX_RIVAL_COUNT) {
+        // The snapshot that confirms locked reads gets no rival, which would wait for the locks.
+        const followsLocks = hasLocked;
+        hasLocked = String(url).includes("hold_ms");
+        if (
+          String(url).includes("snapshot") &&
+          !hasLocked &&
+          !followsLocks &&
+          rivalCount++ < MAX_RIVAL_COUNT
+        ) {
           await appendRival(key);
         }
         return response;
@@ -59,7 +68,7 @@ describe("a function on a busy key", { timeout: 300_000 }, () => {
   });
 
   for (const ending of ["decline", "throw"]) {
-    test(`ends with its ${ending} on two records only after a rerun without locks`, async () => {
+    test(`ends with its ${ending} on two locked records only if they are current`, async () => {
       let executionCount = 0;
 
       const detail = await createClient(ending)
@@ -67,6 +76,10 @@ describe("a function on a busy key", { timeout: 300_000 }, () => {
           const text = `execution ${++executionCount}`;
           await transaction.get(ending);
           await transaction.get("other");
+          if (executionCount === 2) {
+            // It commits once the locks have expired.
+            await appendRival(ending);
+          }
           if (ending === "throw") {
             throw new Error(text);
           }
@@ -80,6 +93,40 @@ describe("a function on a busy key", { timeout: 300_000 }, () => {
       assert.equal(detail, "execution 3");
     });
   }
+
+  test("locks only the keys that its rerun reads", async () => {
+    const lockedKeys: string[][] = [];
+    const client = createClient("tail", (url, init) => {
+      const { searchParams } = new URL(String(url));
+      lockedKeys.push(...(searchParams.has("hold_ms") ? [searchParams.getAll("key")] : []));
+      return fetch(url, init);
+    });
+
+    await client.runTransaction(async (transaction) => {
+      transaction.put(
+        "last",
+        String((await transaction.get(`slot/${(await transaction.get("tail")).value}`)).value),
+      );
+    });
+
+    assert.deepEqual(lockedKeys, [["tail"], ["tail", "slot/rr"]]);
+  });
+
+  test("takes no locks if it has outlasted the longest hold", async () => {
+    const urls: string[] = [];
+    const client = createClient("slow", (url, init) => {
+      urls.push(String(url));
+      return fetch(url, init);
+    });
+    let executionCount = 0;
+
+    await client.runTransaction(async (transaction) => {
+      await transaction.get("slow");
+      await setTimeout(++executionCount === 1 ? 10_500 : 0);
+    });
+
+    assert.doesNotMatch(String(urls.filter((url) => url.includes("snapshot"))[1]), /hold_ms/);
+  });
 
   test("aborts the ID of a locked execution that is stale, and commits once", async () => {
     const ids: string[] = [];

@@ -58,25 +58,23 @@ final class HttpCommit {
     return affinity.isReplaced();
   }
 
-  /**
-   * Reads for a function. A rerun's read is locked for {@code holdMillis}, or ends the locks if
-   * that is 0.
-   */
-  Map<String, VersionedValue> readRecords(
-      List<String> keys, boolean isRerun, long holdMillis, long timeoutMillis) {
+  /** Reads for a function, with locks for {@code holdMillis} unless that is 0. */
+  Map<String, VersionedValue> readRecords(List<String> keys, long holdMillis, long timeoutMillis) {
     CallDeadline deadline = new CallDeadline(timeoutMillis);
     String query =
-        "?transaction="
-            + id
-            + "&call_tag="
-            + callTag
-            + (holdMillis > 0 ? "&hold_ms=" + holdMillis : "");
-    HttpTransport.Snapshot snapshot =
-        transport.fetchSnapshot(keys, isRerun ? query : "", affinity, timeoutMillis);
+        holdMillis > 0
+            ? "?transaction=" + id + "&call_tag=" + callTag + "&hold_ms=" + holdMillis
+            : "";
+    HttpTransport.Snapshot snapshot = transport.fetchSnapshot(keys, query, affinity, timeoutMillis);
     affinity.setLockHolder(snapshot.lockHolder(), holdMillis);
     // Rivals wait for the locks, so a locked read waits for no watch.
     watches.observeRead(snapshot.records(), holdMillis > 0 ? 0 : deadline.getRemainingMillis());
     return snapshot.records();
+  }
+
+  /** Reads a snapshot that the application does not get, and keeps the locks. */
+  Map<String, VersionedValue> fetchRecords(List<String> keys, long timeoutMillis) {
+    return transport.fetchSnapshot(keys, /* query= */ "", affinity, timeoutMillis).records();
   }
 
   /** Returns the result, or null if {@code request} is a function's and has a stale read. */

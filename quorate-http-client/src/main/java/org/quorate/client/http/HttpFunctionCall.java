@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
@@ -46,13 +45,6 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
   private final CallDeadline deadline;
   private final CallDeadline executionDeadline;
   private Map<String, VersionedValue> reads = ImmutableMap.of();
-
-  /** The execution's latest snapshot. It may have more keys than {@link #reads}. */
-  private Map<String, VersionedValue> snapshot = ImmutableMap.of();
-
-  /** The keys that the latest execution with a read has asked for. */
-  private List<String> requestedKeys = ImmutableList.of();
-
   private int conflictCount;
 
   /** For how long the gateway should lock this execution's reads, or 0 for snapshots. */
@@ -60,6 +52,10 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
 
   private long readEndNanos;
   private boolean hasValidatedReads = true;
+
+  /** Whether the execution has had a conflict. */
+  private boolean isStale;
+
   private @Nullable TransactionResult result;
 
   /**
@@ -86,7 +82,7 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
       }
     }
     reads = ImmutableMap.of();
-    snapshot = ImmutableMap.of();
+    isStale = false;
     hasValidatedReads |= !hasEnded();
     return !hasEnded();
   }
@@ -94,9 +90,8 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
   @Override
   public @Nullable Map<String, VersionedValue> readRecords(
       List<String> keys, List<String> declaredKeys) {
-    int earlierConflictCount = conflictCount;
     runStep(() -> extendSnapshot(keys));
-    return hasEnded() || conflictCount > earlierConflictCount ? null : reads;
+    return hasEnded() || isStale ? null : reads;
   }
 
   @Override
@@ -112,9 +107,10 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
 
   @Override
   public void cancelCall() {
+    if (!hasValidatedReads && !isStale) {
+      runStep(this::validateReads);
+    }
     if (!hasValidatedReads) {
-      // Only a commit proves that the locks were held, so the function reruns on a snapshot.
-      holdMillis = 0;
       return;
     }
     runStep(
@@ -132,37 +128,20 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
     return requireNonNull(result);
   }
 
-  /**
-   * Reads the earlier keys again, because all reads of an execution belong to one snapshot. A rerun
-   * starts with all keys of the previous execution, so that no rival comes between its reads.
-   */
+  /** Reads the earlier keys again, because all reads of an execution belong to one snapshot. */
   private void extendSnapshot(List<String> keys) {
     List<String> allKeys = ImmutableList.copyOf(Iterables.concat(reads.keySet(), keys));
-    List<String> fetchedKeys =
-        reads.isEmpty() && requestedKeys.containsAll(keys) ? requestedKeys : allKeys;
-    requestedKeys = allKeys;
     try {
-      if (!snapshot.keySet().containsAll(keys)) {
-        snapshot =
-            commit.readRecords(
-                fetchedKeys,
-                /* isRerun= */ conflictCount > 0,
-                holdMillis,
-                executionDeadline.getRemainingMillis());
-        hasValidatedReads = holdMillis == 0 || snapshot.size() == 1;
-        if (!snapshot.entrySet().containsAll(reads.entrySet())) {
-          recordConflict();
-        }
-        readEndNanos = System.nanoTime();
+      Map<String, VersionedValue> snapshot =
+          commit.readRecords(allKeys, holdMillis, executionDeadline.getRemainingMillis());
+      hasValidatedReads = holdMillis == 0 || snapshot.size() == 1;
+      if (!snapshot.entrySet().containsAll(reads.entrySet())) {
+        recordConflict();
       }
-      reads = Maps.toMap(allKeys, key -> requireNonNull(snapshot.get(key)));
+      readEndNanos = System.nanoTime();
+      reads = snapshot;
     } catch (UnavailableException exception) {
-      if (commit.isReplaced()) {
-        // The call continues on the next transport, which an abort would prevent or delay.
-        result = new TransactionResult.Unknown(id);
-      } else {
-        refuseAfterDeadline(String.valueOf(exception.getMessage()));
-      }
+      endWithoutRead(exception);
     } catch (ForbiddenException exception) {
       if (exception.getKey() == null) {
         throw exception;
@@ -177,6 +156,30 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
     }
   }
 
+  /** Only a commit proves that the locks were held, so any other ending needs an equal snapshot. */
+  private void validateReads() {
+    try {
+      hasValidatedReads =
+          reads.equals(
+              commit.fetchRecords(
+                  ImmutableList.copyOf(reads.keySet()), executionDeadline.getRemainingMillis()));
+      if (!hasValidatedReads) {
+        recordConflict();
+      }
+    } catch (UnavailableException exception) {
+      endWithoutRead(exception);
+    }
+  }
+
+  private void endWithoutRead(UnavailableException exception) {
+    if (commit.isReplaced()) {
+      // The call continues on the next transport, which an abort would prevent or delay.
+      result = new TransactionResult.Unknown(id);
+    } else {
+      refuseAfterDeadline(String.valueOf(exception.getMessage()));
+    }
+  }
+
   private void commitRequest(TransactionRequest request) {
     result = commit.sendRequest(request, /* isFromFunction= */ true, deadline.getRemainingMillis());
     if (result == null) {
@@ -187,6 +190,7 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
   /** Makes the rerun lock its reads, for twice the time that has passed since the latest one. */
   private void recordConflict() {
     conflictCount++;
+    isStale = true;
     holdMillis =
         Longs.constrainToRange(
             2 * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - readEndNanos),

@@ -151,26 +151,29 @@ class FunctionOrderTest extends NetworkTest {
         .isInstanceOf(TransactionResult.Committed.class);
   }
 
-  /** The second execution reads under the gateway's locks, whose loss it would not notice. */
+  /** The second execution reads under the gateway's locks, and loses them before it declines. */
   @Test
   void rerunsFunctionThatDeclinesUnderLocksOfGateway() throws Exception {
-    RecordClient member = network.connectHttp(network.createMember("ada"), network.gateway);
+    RecordClient member =
+        network
+            .connectHttp(network.createMember("ada"), network.gateway)
+            .withTimeout(Duration.ofSeconds(60));
     putBothValues("0");
     AtomicInteger executionCount = new AtomicInteger();
 
-    CompletableFuture<TransactionResult> result =
-        member.runTransactionAsync(
+    TransactionResult result =
+        member.runTransaction(
             transaction -> {
-              transaction.get(FIRST_KEY);
-              transaction.get(SECOND_KEY);
-              awaitCommits();
-              if (executionCount.incrementAndGet() == 2) {
+              transaction.getAll(FIRST_KEY, SECOND_KEY);
+              if (executionCount.incrementAndGet() <= 2) {
+                putBothValues("execution " + executionCount.get());
+              }
+              if (executionCount.get() == 2) {
                 transaction.decline("second execution");
               }
             });
-    commitDuringFunction();
 
-    assertThat(result.get()).isInstanceOf(TransactionResult.Committed.class);
+    assertThat(result).isInstanceOf(TransactionResult.Committed.class);
     assertThat(executionCount).hasValue(3);
   }
 

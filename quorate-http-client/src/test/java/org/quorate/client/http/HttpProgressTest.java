@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -59,17 +60,46 @@ class HttpProgressTest extends NetworkTest {
     assertThat(rivalCount).as("one after each read of the first execution").hasValue(2);
   }
 
-  /**
-   * Only an execution without locks may decline on two records, and a rival follows each of its
-   * reads.
-   */
   @Test
   void functionWithTwoReadsDeclinesBesideRival() throws IOException {
     TransactionResult result =
         runBesideRival(List.of(BUSY_KEY, OTHER_KEY), transaction -> transaction.decline("taken"));
 
     assertRefused(result, RefusalReason.DECLINED);
-    assertThat(rivalCount).as("the last execution has one request for both reads").hasValue(3);
+    assertThat(rivalCount)
+        .as("the third follows the snapshot that confirms the locked reads")
+        .hasValue(3);
+  }
+
+  /** The gateway keeps the locks only if each read has all the keys of the previous one. */
+  @Test
+  void rerunLocksOnlyKeysThatItReads() throws IOException {
+    List<String> lockedReads = new CopyOnWriteArrayList<>();
+    URI proxy =
+        network.startProxy(
+            call -> {
+              try (InputStream body = call.fetchResponse().body()) {
+                String answer = new String(body.readAllBytes(), UTF_8);
+                if (answer.contains("lock_holder")) {
+                  lockedReads.add(answer);
+                }
+                call.sendJson(200, answer);
+              }
+            });
+
+    network
+        .connectHttp(network.invite, proxy)
+        .withTimeout(LONG_TIMEOUT)
+        .runTransaction(
+            transaction -> {
+              long version = transaction.get(BUSY_KEY).getVersion();
+              transaction.get("slot/" + version);
+              if (version == 0) {
+                putValue(BUSY_KEY, "rival");
+              }
+            });
+
+    assertThat(lockedReads).isNotEmpty().noneMatch(answer -> answer.contains("slot/0"));
   }
 
   /** The proxy alternates between two gateways, and a rival makes the first execution stale. */
