@@ -12,3 +12,5 @@ The budget is separate from the member's quota and from the sessions' budget, wh
 **Cost.** A delegate reads the values of one largest request at a time. Below 256 MiB of heap, it refuses a request that reads more than 1/16 of the heap, or 4 MiB if that is more.
 
 **Test.** `DelegateMemoryScenarioTest#refusesRequestsWhoseValuesExceedBudgetAndThenServesAgain`.
+In one run of 60 s, three node processes with 128 MiB served 40 callers, half of them members, whose transactions had up to 61 records of 256 KiB or less. None exited, and at most 55 MiB survived a full collection.
+Of 178 delegated requests, 104 were refused for memory. The other callers' refusals as unavailable were between 45 and 55%.
