@@ -96,14 +96,29 @@ final class NodeRetirement {
           throw new IOException(advice);
         }
         StatusReply sibling = calls.getNodeStatus(readControlFile().getLocalPeer());
-        if (isRetired()
-            || (first.getNode().getEligible()
-                && sibling != null
-                && hasSuccessor(sibling, firstNode))) {
+        if (isRetired()) {
+          return true;
+        }
+        if (first.getNode().getEligible() && sibling != null && hasSuccessor(sibling, firstNode)) {
+          checkDirectoryIsInUse();
           return true;
         }
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       }
+    }
+  }
+
+  /** A copy's control file has the address and the secret of its running original. */
+  private void checkDirectoryIsInUse() throws IOException {
+    try {
+      DataDirectory.lockDirectory(directory).close();
+    } catch (DataDirectory.InUseException exception) {
+      return;
+    }
+    if (!isRetired()) {
+      throw new IOException(
+          "%s is a copy: node %s runs in another directory; nothing was changed"
+              .formatted(directory, readControlFile().getLocalPeer()));
     }
   }
 

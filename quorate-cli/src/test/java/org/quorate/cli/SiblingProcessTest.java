@@ -191,6 +191,28 @@ class SiblingProcessTest {
   }
 
   @Test
+  void refusesLeaveOfCopiedSiblingWhileOriginalRuns() throws Exception {
+    startNodes(2);
+    waitForOwners(2);
+    Path copy = root.resolve("copy");
+    for (String name : List.of("", "sibling-1")) {
+      Path target = Files.createDirectories(copy.resolve(name));
+      try (Stream<Path> files = Files.list(directory.resolve(name))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          Files.copy(file, target.resolve(file.getFileName()));
+        }
+      }
+    }
+
+    CommandResult refusal =
+        runCommand("leave", "--timeout=60s", "--data-directory=" + copy.resolve("sibling-1"));
+
+    assertThat(directory.resolve("sibling-1/retired")).doesNotExist();
+    assertThat(refusal.errors()).contains("is a copy");
+    assertThat(refusal.exitCode()).isNotZero();
+  }
+
+  @Test
   void rejectsNodeCountOutOfRange() {
     assertThat(runCommand(formatArguments(0)).errors()).contains("from 1 to 16, got 0");
     assertThat(runCommand(formatArguments(17)).errors()).contains("from 1 to 16, got 17");
