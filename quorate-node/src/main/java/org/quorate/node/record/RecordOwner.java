@@ -255,7 +255,7 @@ public final class RecordOwner {
       entries.put(receiptKey, AttemptOutcome.Entry.getDefaultInstance());
     }
     for (AttemptOutcome.Entry entry : outcome.getEntriesList()) {
-      if (isNew || entry.hasBaseVersion() || !Keys.isReceiptKey(entry.getKey())) {
+      if (isNew || entry.hasBaseVersion() || !entry.getKey().equals(receiptKey)) {
         entries.put(entry.getKey(), entry);
       }
     }

@@ -6,20 +6,25 @@ import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.Permission;
 import org.quorate.api.Principal;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.revival.InDoubtList;
 import org.quorate.client.revival.RevivalReport;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -75,8 +80,9 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
             isDelegated ? createDecrement() : createBlindPut("7"),
             delivery);
 
-    recoverShards();
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
 
+    assertThat(inDoubt.transactions()).anyMatch(listed -> listed.ids().contains(call.id()));
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
     assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
     assertCommitted(startCommit(createBlindPut("8")));
@@ -103,6 +109,77 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
     assertThat(resolveOutcome(lost.id())).isEqualTo(Outcome.EXPIRED);
     assertThat(resolveOutcome(overwritten.id())).isEqualTo(Outcome.COMMITTED);
     assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsHalfAppliedDelegatedCommitUnderSurvivingIdOfMember(boolean losesReceipt) {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    SimulatedClient member =
+        cluster.addClient(
+            Principal.createMember("ada", List.of(Permission.parse("read,debit:stock/*"))));
+    long shard =
+        getConfiguration(Keys.encodeKey(losesReceipt ? KEY : otherKey)).getRoute().getShard();
+    TransactionId id =
+        Stream.generate(member::createTransactionId)
+            .limit(1_000)
+            .filter(candidate -> isInShard(getReceiptKey(candidate), shard))
+            .findFirst()
+            .orElseThrow();
+    Partition partition = cluster.isolatePeers(keyOwners.subList(4, 7));
+    TransactionRequest.Builder request = TransactionRequest.newBuilder();
+    request.add(KEY, -1, 0, Long.MAX_VALUE).add(otherKey, -1, 0, Long.MAX_VALUE);
+    assertCommitted(startCommit(member, id, request.build()));
+    runSeconds(1);
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    partition.heal();
+    runSeconds(15);
+
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
+
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "10", otherKey, "9"));
+    assertThat(inDoubt.transactions())
+        .filteredOn(listed -> listed.keys().contains(Keys.encodeKey(otherKey)))
+        .singleElement()
+        .matches(listed -> listed.ids().contains(id) != losesReceipt, inDoubt.toString());
+    assertThat(resolveOutcome(id)).isEqualTo(losesReceipt ? Outcome.EXPIRED : Outcome.COMMITTED);
+  }
+
+  /** An owner that counts the accepts learns the outcome before any message names its keys. */
+  @Test
+  void listsIdOfMemberThatOnlyRepeatedOutcomeNames() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient administrator = addClient();
+    SimulatedClient member =
+        cluster.addClient(
+            Principal.createMember("ada", List.of(Permission.parse("read,debit:" + KEY))));
+    dropMessages(
+        matchRecipients(nodeC)
+            .and(Messages.HEARTBEAT.or(Messages.matchSenders(administrator)).negate()));
+    List<Envelope> outcomes = watchMessages(Messages.OUTCOME.and(matchRecipients(nodeC)));
+    Call call = startCommit(member, createDecrement());
+    assertCommitted(call);
+    runSeconds(1);
+    Message.Builder outcome =
+        outcomes.stream()
+            .map(Envelope::message)
+            .max(Comparator.comparingInt(sent -> sent.getOutcomeAnnouncement().getEntriesCount()))
+            .orElseThrow()
+            .toBuilder();
+    Message.Builder outcomeWithoutKeys =
+        outcome
+            .clone()
+            .setOutcomeAnnouncement(outcome.getOutcomeAnnouncement().toBuilder().clearEntries());
+    for (Message.Builder message : List.of(outcomeWithoutKeys, outcome)) {
+      administrator.getSession().getContext().send(nodeC.getHost().getPeer(), message);
+      runSeconds(1);
+    }
+    loseMajority(member);
+
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
+
+    assertThat(inDoubt.lostWriteIds()).contains(call.id());
   }
 
   @Test
@@ -147,6 +224,11 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
     Call call = startCommit(client, request);
     assertCommitted(call);
     runSeconds(1);
+    loseMajority(client);
+    return call;
+  }
+
+  private void loseMajority(SimulatedClient client) {
     client.crash();
     nodeA.crash();
     nodeB.crash();
@@ -154,7 +236,6 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
     removeNetworkFaults();
     cluster.setBootstrapNodes(List.of(nodeC));
     runSeconds(15);
-    return call;
   }
 
   private static Predicate<Envelope> matchStep(ReviveRequest.Step step) {
