@@ -50,3 +50,8 @@ Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These ol
 - An import confirms revocations at one shard's quorum, so a restored network of many nodes may accept a revoked member for the 60 s that any revocation may take.
   That excludes the revocations of the export that `init --restore` was given.
 - A modified member held a lock for 32.7 s with progress messages, in one simulated run.
+- Two revivals of several shards leave one pair of branches for each shard. Each `recover --keep` but the last exited with 1 in one run, and nothing keeps the operator from mixing both histories.
+- A tester recalls that Btrfs before Linux 6.17 loses a birth time in a power cut. A time of 0 counts as unknown; any other would make the store count as restored, so that its node waits.
+- A gateway's 403 for its `Host` ends a Java watch for good, although another gateway would serve it.
+- A gateway's live heap rose by about 10 kB for each watching member that made a few calls, in runs that were too short to show a bound.
+- In one run with a lost shard, the pages of 150 members delayed a gateway's other listings by 3 s, presumably through its memory budget.
