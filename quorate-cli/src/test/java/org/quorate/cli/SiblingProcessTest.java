@@ -24,8 +24,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.status.ShardStatus;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.cluster.ClusterLayout;
 import org.quorate.testkit.cluster.NodeLauncher;
 
@@ -212,6 +217,34 @@ class SiblingProcessTest {
     assertThat(refusal.exitCode()).isNotZero();
   }
 
+  /** The node has the heap of one of 8 siblings under -Xmx512m. */
+  @Test
+  @ExpectedToFail(
+      value = "checked-appends-exceed-lock-limits",
+      withExceptions = KnownBugError.class)
+  void commitsCheckedAppendsWithinLimitOnSmallHeap() throws Exception {
+    startProcess(new NodeLauncher(List.of("-Xmx64m"), List.of(), List.of()), formatArguments(1));
+    try (QuorateClient connected = connectClient()) {
+      QuorateClient client = connected.withTimeout(Duration.ofMinutes(2));
+      TransactionRequest.Builder appends = TransactionRequest.newBuilder();
+      for (String key : KEYS) {
+        assertThat(
+                client
+                    .runTransaction(transaction -> transaction.put(key, key + "x".repeat(250_000)))
+                    .isCommitted())
+            .isTrue();
+        appends.expect(key, 1).append(key, "y");
+      }
+
+      TransactionResult result = client.commit(client.createTransactionId(), appends.build());
+
+      KnownBugError.throwIf(
+          result instanceof TransactionResult.Refused refused
+              && refused.reason() == RefusalReason.UNAVAILABLE);
+      assertThat(result).isInstanceOf(TransactionResult.Committed.class);
+    }
+  }
+
   @Test
   void rejectsNodeCountOutOfRange() {
     assertThat(runCommand(formatArguments(0)).errors()).contains("from 1 to 16, got 0");
@@ -237,9 +270,13 @@ class SiblingProcessTest {
     return startProcess(formatArguments(nodeCount));
   }
 
-  /** Returns once the nodes of the process have started. */
   private Process startProcess(String... arguments) throws IOException {
-    ProcessBuilder builder = NodeLauncher.DEFAULT.createCommand(List.of(arguments));
+    return startProcess(NodeLauncher.DEFAULT, arguments);
+  }
+
+  /** Returns once the nodes of the process have started. */
+  private Process startProcess(NodeLauncher launcher, String... arguments) throws IOException {
+    ProcessBuilder builder = launcher.createCommand(List.of(arguments));
     builder.command().add("--exit-on-end-of-input");
     Path log = root.resolve(processes.size() + ".log");
     Process process = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
