@@ -10,6 +10,8 @@
 
 **A wrong first version** started those reads for up to 32 batches at once, which exceeded `maxAsyncCallCount` with 20,000 records (`import-key-reads-exceed-async-limit`, from a model-run tester). At most 192 are now in flight.
 
+With that bound, 12 nodes and the load on busy cores, the first import of about 21,000 records ended as unavailable in both of two runs, and the second opened the shard. The cause was not isolated.
+
 **Cost.** One timeout before that switch, and a message for each key afterwards. An import whose shard has no quorum fails after two timeouts, not one.
 
 The same test noted that the advice to pass `--overwrite` would roll back the healthy shards. It now says so.

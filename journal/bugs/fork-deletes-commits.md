@@ -17,6 +17,7 @@ resumed owner that no successor names. The log and `status` tell the operator. A
 **A fork that has split.** A client that had learned the chosen route of one shard kept using the fork's other shards, so its commit was lost or applied in part ([seed 423941](../random-seeds.md#423941)).
 A route cache now remembers the resumption at which each fork that it meets began, and no quorum of a route with that entry counts, unless an adoption followed.
 The client gets `unavailable` for those shards until it finds their chosen routes. That excludes a fork that was rejected after both chains had resumed one epoch, because a rejection covers only one shard.
+By reading, if only the fork is left of such a shard, it keeps its quorum, so `recover` refuses it, and that client or delegate must restart to use it.
 `ForkedReadScenarioTest.commitUsesNoOtherShardOfKnownFork` tests it, with a mutation.
 
 **What no fix can cover.** The fork still acknowledges the commits of a client that knows no later route. Take owners A, B and C.

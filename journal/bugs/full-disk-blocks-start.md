@@ -10,7 +10,7 @@
 
 **Cost.** 4 MiB for each node, also in its backups.
 
-**Limits.** Another program can take the released space, so the reserve covers two starts. A directory gets it at its first start after the upgrade.
+**Limits.** Another program can take the released space, so the reserve covers two starts. Only a start that finds free space refills it; a running node does not. A directory gets it at its first start after the upgrade.
 A running node releases nothing: its own growth would use the space up, and deletions do not shrink `rows.db`.
 
 **Test.** `StoreProcessTest#storeOpensOnFullFileSystem`. It is skipped where the test cannot mount a tmpfs.

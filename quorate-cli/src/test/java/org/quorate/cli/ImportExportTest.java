@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
@@ -41,6 +42,7 @@ import org.quorate.gateway.json.RecordLineReader;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.TransactionIdTag;
+import org.quorate.testing.KnownBugError;
 
 /** The commands against embedded nodes on loopback. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -251,6 +253,31 @@ class ImportExportTest {
     assertThat(runCommand("export", target).output()).doesNotContain("key_hash");
     runCommand("import", target, "--overwrite", changes);
     assertThat(runCommand("get", target, "email/eve").output()).contains("(absent)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "prefix-increment-drops-deletion-version",
+      withExceptions = KnownBugError.class)
+  void repeatedIncrementOfPrefixKeepsLaterCommitInExportedCopyOfTarget() throws IOException {
+    String source = startNetwork();
+    String target = startNetwork();
+    String copy = startNetwork();
+    exportFile(source, 1, "--prefix=email/");
+    runCommand("put", source, "email/eve", "old");
+    runCommand("delete", source, "email/eve");
+    exportFile(source, 2, "--since", directory.resolve("1").toString());
+    importConcatenation("command", target, "12", ImportMode.OVERWRITE_OLDER);
+    runCommand("put", target, "email/eve", "later");
+    exportFile(target, 3);
+    importConcatenation("command", copy, "3", ImportMode.CREATE);
+    assertThat(runCommand("get", copy, "email/eve").output()).endsWith("\tlater\n");
+
+    importConcatenation("command", copy, "2", ImportMode.OVERWRITE_OLDER);
+
+    String record = runCommand("get", copy, "email/eve").output();
+    KnownBugError.throwIf(record.contains("(absent)"));
+    assertThat(record).endsWith("\tlater\n");
   }
 
   @Test
