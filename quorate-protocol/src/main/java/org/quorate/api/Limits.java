@@ -28,7 +28,7 @@ public final class Limits {
    * The largest sum of the resulting values of the records that one transaction appends to, and
    * also reads or expects a version of. Such an append rewrites its whole record.
    */
-  public static final int MAX_CHECKED_APPEND_BYTES = 8 * 1024 * 1024;
+  public static final int MAX_CHECKED_APPEND_BYTES = 12 * 1024 * 1024;
 
   /**
    * The highest version that an import or a write may ask for. It is also the highest that commits

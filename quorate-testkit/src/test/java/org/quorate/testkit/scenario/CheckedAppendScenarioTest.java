@@ -2,8 +2,9 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -13,14 +14,12 @@ import org.quorate.api.Limits;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
-import org.quorate.api.VersionedValue;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** Appends of one byte that fill their ledgers, which the transaction also reads or expects. */
 @Tag("slow")
 class CheckedAppendScenarioTest extends MemberScenario {
-  private static final String LEDGER = "x".repeat(Limits.MAX_VALUE_BYTES - 1);
-  private static final int MAX_LEDGER_COUNT = 32;
+  private static final int MAX_LEDGER_COUNT = 48;
 
   enum Caller {
     ADMINISTRATOR_REQUEST,
@@ -38,40 +37,40 @@ class CheckedAppendScenarioTest extends MemberScenario {
 
     assertCommitted(startAppends(caller));
 
-    verifyLedgers(createValue(2, LEDGER + "y"));
+    verifyLedgers(2, "y");
   }
 
   @ParameterizedTest
   @EnumSource
   void refusesAboveLimitAndNamesIt(Caller caller) {
-    writeLedgers(48);
+    writeLedgers(MAX_LEDGER_COUNT + 1);
 
     assertThat(startAppends(caller).awaitResult())
         .isInstanceOfSatisfying(
             TransactionResult.Refused.class,
             refused -> {
               assertThat(refused.kind()).isEqualTo(RefusalKind.VALUE_TOO_LARGE);
-              assertThat(refused.detail()).contains("12582912 bytes; the limit is 8388608");
+              assertThat(refused.detail()).contains("12845056 bytes; the limit is 12582912");
             });
 
-    verifyLedgers(createValue(1, LEDGER));
+    verifyLedgers(1, "");
   }
 
   @ParameterizedTest
   @EnumSource(names = {"ADMINISTRATOR_REQUEST", "MEMBER_REQUEST"})
   void commitsUncheckedAppendsAboveLimit(Caller caller) {
-    writeLedgers(48);
+    writeLedgers(MAX_LEDGER_COUNT + 1);
 
     assertCommitted(startCommit(addCaller(caller), createAppends().build()));
 
-    verifyLedgers(createValue(2, LEDGER + "y"));
+    verifyLedgers(2, "y");
   }
 
   private void writeLedgers(int ledgerCount) {
     startCluster(3);
     for (int index = 0; index < ledgerCount; index++) {
       keys.add("ledger/" + index);
-      cluster.writeRecords(Map.of(keys.get(index), LEDGER));
+      cluster.writeRecords(Map.of(keys.get(index), createLedger(keys.get(index))));
     }
     runSeconds(5);
   }
@@ -100,9 +99,12 @@ class CheckedAppendScenarioTest extends MemberScenario {
     return startCommit(addCaller(caller), request.build());
   }
 
-  private void verifyLedgers(VersionedValue expected) {
-    Map<String, VersionedValue> records = new HashMap<>();
-    keys.forEach(key -> records.put(key, expected));
-    verifyRecords(records);
+  /** The values differ, because an owner caches equal uploads only once. */
+  private static String createLedger(String key) {
+    return Strings.padEnd(key, Limits.MAX_VALUE_BYTES - 1, 'x');
+  }
+
+  private void verifyLedgers(long version, String suffix) {
+    verifyRecords(Maps.toMap(keys, key -> createValue(version, createLedger(key) + suffix)));
   }
 }
