@@ -70,6 +70,7 @@ Each file records one design decision: the problem, every option with its number
 
 ## Speed and overload
 
+- [Where the time goes](time-breakdown.md)
 - [Waiting for admission](admission.md)
 - [Background work](background-work.md)
 - [The baseline](baseline.md)
