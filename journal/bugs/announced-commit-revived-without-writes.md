@@ -17,9 +17,12 @@ Found by an independent, model-run test.
 every node with that receipt replaces it by an expired one of version 2. The attempt stays its writer, so other shards still apply their writes. The list marks the ID as `incomplete`.
 `model/LostWrite.tla` has the check.
 
+Seed 115 of `RandomRevivalTest` found one more path. The opened shard learned a lost `COMMIT` late and kept it in a register, from which a second revival restored the receipt. By then the key
+had later commits, so the check passed. Once a revival has its floor, such a register gets an expired receipt.
+
 **Cost.** 8 bytes in each stored commit, and 9 in each `COMMIT` message. After `--create-empty`, each commit whose first key is in that shard is expired, even if the import restores its write.
 
-**What remains.** A commit of an earlier release has no position. The check covers only what the command lists: nothing with a node's invite, no commit before `--since`, and none that settles after `--open`.
+**What remains.** A commit of an earlier release has no position. The check covers only what the command lists: nothing with a node's invite, no commit before `--since`, and none whose outcome the shard learns after `--open` or between the list and the floor.
 A commit that has lost only other writes stays committed, and is [listed](revival-half-applies.md).
 
 **Tests.** `AnnouncedCommitScenarioTest`. `RandomRevivalTest` asserts that each committed ID has its first write, and that no ID with that write is expired for it.

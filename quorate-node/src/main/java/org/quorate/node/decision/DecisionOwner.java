@@ -288,9 +288,24 @@ public final class DecisionOwner {
   public void recordDecision(LiveRow row, long attemptId, Decision decision) {
     Register register = row.getRegister(attemptId);
     if (row.getRecord().getVersion() == 0 && !register.hasChosen()) {
-      context.rows().putRegister(row, register.toBuilder().setChosen(decision).build());
+      Decision chosen =
+          Records.commitsTransaction(decision) && isExpiredByRevival(row)
+              ? decision.toBuilder().setReceipt(AbortedReceipts.EXPIRED).build()
+              : decision;
+      context.rows().putRegister(row, register.toBuilder().setChosen(chosen).build());
     }
     adoptRow(row);
+  }
+
+  /**
+   * Returns whether a revival has passed its check for lost writes without the receipt of {@code
+   * row}. A later one would take the shard's own commits for evidence of that ID's write.
+   */
+  private boolean isExpiredByRevival(LiveRow row) {
+    Replica replica = context.replicas().findLatestReplica(row.getPosition());
+    return replica != null
+        && !replica.getConfiguration().getPendingRevival().getTakesLostWrites()
+        && replica.precedesRevival(Keys.getTransactionId(row.getKey()));
   }
 
   public boolean isTracking(long attemptId) {

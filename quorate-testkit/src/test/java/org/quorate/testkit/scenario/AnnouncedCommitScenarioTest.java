@@ -25,6 +25,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.client.revival.InDoubtList;
 import org.quorate.client.revival.RevivalReport;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -209,6 +210,40 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
     openings.remove();
 
     assertThat(requireNonNull(recoverShards().inDoubt()).lostWriteIds()).containsExactly(call.id());
+  }
+
+  /** A paused coordinator announces its COMMIT to a shard that has opened without its write. */
+  @Test
+  void secondRevivalRestoresNoCommitThatFirstHasExpired() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    List<Envelope> announcements = watchMessages(matchMessage(Message::hasOutcomeAnnouncement));
+    dropMessages(Messages.ANNOUNCEMENT.and(matchRecipients(nodeC)));
+    Call call = commitBesideSurvivor(addClient(), createBlindPut("7"), Delivery.NOTHING);
+    AttemptOutcome.Builder outcome =
+        announcements.get(0).message().getOutcomeAnnouncement().toBuilder()
+            .clearEntries()
+            .addEntries(AttemptOutcome.Entry.newBuilder().setKey(getReceiptKey(call.id())));
+    recoverShards();
+    SimulatedClient sender = addClient();
+    sender.execute(
+        () ->
+            sender
+                .getSession()
+                .getContext()
+                .send(
+                    nodeC.getHost().getPeer(),
+                    Message.newBuilder().setOutcomeAnnouncement(outcome)));
+    runSeconds(1);
+    assertCommitted(startCommit(createDecrement()));
+    runSeconds(5);
+    nodeC.restoreFiles(nodeC.captureDisk());
+    nodeC.start();
+    runSeconds(15);
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "9");
   }
 
   /** Commits {@code request} on A and B, which are then lost. */
