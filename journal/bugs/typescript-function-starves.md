@@ -10,7 +10,7 @@
 As in Java, a decline or an exception on several locked records counts only if a snapshot equals them.
 
 **Failed attempt.** A second independent, model-run test found two regressions in the first form. In a browser, locked reads that waited took all 6 connections, so the holder's commit
-queued, and 3 of 20 functions committed. Over HTTP/1.1, an app's tabs now send one first locked read at a time. And the owners aborted the ID of a rerun that took over 25 s.
+queued, and 3 of 20 functions committed. Over HTTP/1.1, an app's tabs now send one first locked read at a time, and a rerun that has waited 5 s for that reads without locks. And the owners aborted the ID of a rerun that took over 25 s.
 A function that has outlasted the longest hold, 10 s, now reruns without locks.
 
 **Cost.** One more round trip for each rerun, and rivals wait for its locks. No rerun starts in the last quarter of the timeout, up to 4 s.

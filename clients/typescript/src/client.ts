@@ -370,18 +370,20 @@ export class QuorateClient {
     deadline: number,
     locks: FunctionLocks,
   ): Promise<Snapshot | undefined> {
-    const request = locks.addLockParameters(encodeKeyRequest("snapshot", keys));
-    const fetchAnswer = () =>
-      retryUntil(deadline, () =>
+    const fetchAnswer = (isLocked: boolean) => {
+      const plainRequest = encodeKeyRequest("snapshot", keys);
+      const request = isLocked ? locks.addLockParameters(plainRequest) : plainRequest;
+      return retryUntil(deadline, () =>
         this.#http.fetchJson<SnapshotJson>(
           addTimeout(locks.addHolder(request), deadline),
           deadline,
         ),
       );
+    };
     // A holder of locks must not queue behind a read that waits for them.
     const answer = await (locks.hasHolder()
-      ? fetchAnswer()
-      : runExclusively(this.#http.getBaseUrl().origin, deadline, fetchAnswer)
+      ? fetchAnswer(true)
+      : runExclusively(this.#http.getBaseUrl().origin, fetchAnswer)
     ).catch(throwIfPermanent);
     if (!answer) {
       return undefined;

@@ -66,31 +66,37 @@ export async function reserveStream(origin: string): Promise<(() => void) | unde
   return undefined;
 }
 
+/** An exclusive request may wait for a lost shard, which must not stop the functions of other keys. */
+const MAX_TURN_WAIT_MS = 5_000;
+
 /** Settles when the latest exclusive request of this page has ended. */
 let latestTurn: Promise<unknown> = Promise.resolve();
 
 /**
- * Runs `request`, which may wait for a lock, after all others like it at `origin`. Several of them would
- * leave no connection for the commit that ends the lock.
+ * Runs `request` after all others like it at `origin`, and passes whether it may wait for a lock. Several
+ * such requests would leave no connection for the commit that ends the lock.
  */
-export function runExclusively<T>(
+export async function runExclusively<T>(
   origin: string,
-  deadline: number,
-  request: () => Promise<T>,
+  request: (isExclusive: boolean) => Promise<T>,
 ): Promise<T> {
   if (!isBrowser || multiplexedOrigins.has(origin)) {
-    return request();
+    return request(true);
   }
   observeProtocol(origin);
-  const signal = AbortSignal.timeout(Math.max(Math.ceil(deadline - performance.now()), 0));
-  if (navigator.locks) {
-    return navigator.locks.request(`quorate locked read at ${origin}`, { signal }, request);
-  }
-  const previousTurn = latestTurn;
-  const timeout = new Promise((_, reject) =>
-    signal.addEventListener("abort", () => reject(signal.reason)),
-  );
-  const result = Promise.race([previousTurn, timeout]).then(request);
-  latestTurn = Promise.allSettled([previousTurn, result]).then(() => {});
-  return result;
+  const signal = AbortSignal.timeout(MAX_TURN_WAIT_MS);
+  let result: Promise<T> | undefined;
+  const takeTurn = () => {
+    result = signal.aborted ? undefined : request(true);
+    return Promise.allSettled([result]);
+  };
+  const turn = navigator.locks
+    ? navigator.locks.request(`quorate locked read at ${origin}`, { signal }, takeTurn)
+    : latestTurn.then(takeTurn);
+  latestTurn = turn.catch(() => {});
+  await Promise.race([
+    latestTurn,
+    new Promise((resolve) => signal.addEventListener("abort", resolve)),
+  ]);
+  return result ?? request(false);
 }

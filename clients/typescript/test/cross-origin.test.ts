@@ -133,6 +133,31 @@ describe("a web app on another origin", { timeout: 300_000 }, () => {
     assert.ok(maxReadCount <= 1, `${maxReadCount} locked reads were in flight`);
   });
 
+  test("reruns a function while the locked read of another key gets no answer", async () => {
+    const app = await openApp(allowedOrigin, { url: String(url[0]), invite, timeoutMs: 60_000 });
+
+    const outcome = await app.evaluate(async (client) => {
+      const send = fetch;
+      const conflict = { outcome: "refused", reason: "conflict" };
+      let commitCount = 0;
+      const readKey = (key: string) =>
+        client.runTransaction(async (transaction) => void (await transaction.get(key)));
+      await new Promise<void>((onLockedRead) => {
+        globalThis.fetch = async (target, init) => {
+          if (/lost.*hold_ms/.test(String(target))) {
+            return new Promise(() => onLockedRead());
+          }
+          const isRefused = init?.method === "PUT" && ++commitCount <= 2;
+          return isRefused ? Response.json(conflict, { status: 409 }) : send(target, init);
+        };
+        void readKey("calendar/lost");
+      });
+      return (await readKey("calendar/healthy")).outcome;
+    });
+
+    assert.equal(outcome, "committed");
+  });
+
   test("is blocked if its origin is not listed", async () => {
     const app = await openApp(`http://127.0.0.1:${appPort}`, { url, invite, timeoutMs: 3_000 });
 
