@@ -23,6 +23,7 @@ had later commits, so the check passed. Once a revival has its floor, such a reg
 **Cost.** 8 bytes in each stored commit, and 9 in each `COMMIT` message. After `--create-empty`, each commit whose first key is in that shard is expired, even if the import restores its write.
 
 **What remains.** A commit of an earlier release has no position. The check covers only what the command lists: nothing with a node's invite, no commit before `--since`, and none whose outcome the shard learns after `--open` or between the list and the floor.
+By a model-run reading, the check also takes a later write of a branch that `--keep` keeps for the write of a discarded one, and an ID stays expired if the lost chain is kept after the check.
 A commit that has lost only other writes stays committed, and is [listed](revival-half-applies.md).
 
 **Tests.** `AnnouncedCommitScenarioTest`. `RandomRevivalTest` asserts that each committed ID has its first write, and that no ID with that write is expired for it.

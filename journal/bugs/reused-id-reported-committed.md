@@ -14,6 +14,9 @@ Found by an independent, model-run test of retries. In each case the caller's wr
 **Fix.** One bit of the fingerprint, which earlier releases always set, is now clear for a fixed request.
 A function under such an ID throws, unless it ran and made the same request. The receipt does not grow.
 
+A model-run reading found that a member could pass the filter by naming its own ID with another's attempt. A cached decision is therefore redacted for every member
+(`DishonestClientScenarioTest#subscriptionRevealsNoKeyValueOrFingerprint`).
+
 **Why not compare functions.** Let one program retry a function that picks a free tool, and picks the saw
 the second time. Let another run a second function, which books the saw. The library sees the same calls
 in both, and must answer committed to the first: a repeat is promised that answer, and after an error

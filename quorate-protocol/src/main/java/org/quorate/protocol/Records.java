@@ -269,6 +269,13 @@ public final class Records {
         : receipt.toBuilder().clearRequestFingerprint().clearFirstWritePosition().build();
   }
 
+  /** Returns {@code decision} with the result of {@link #redactReceipt}. */
+  public static Decision redactDecision(Decision decision) {
+    return decision.hasReceipt()
+        ? decision.toBuilder().setReceipt(redactReceipt(decision.getReceipt())).build()
+        : decision;
+  }
+
   /** Returns the outcome that a receipt's record implies for {@code attemptId}. */
   public static Decision getDecision(Record receipt, long attemptId) {
     return receipt.getWriter() == attemptId

@@ -221,10 +221,12 @@ public final class DecisionOwner {
     }
     AttemptOutcome stored =
         context.findOutcome(replica, context.rows().getRow(receiptKey), attemptId);
+    // The cache is keyed by the attempt alone, which may be another principal's.
+    Decision cached = context.recentDecisions().get(attemptId);
     Decision decision =
         stored != null && stored.hasDecision()
             ? stored.getDecision()
-            : context.recentDecisions().get(attemptId);
+            : cached == null ? null : Records.redactDecision(cached);
     OpenAttempt attempt = attemptsById.get(attemptId);
     if (decision != null) {
       context

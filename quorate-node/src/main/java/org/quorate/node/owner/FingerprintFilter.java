@@ -59,17 +59,17 @@ public final class FingerprintFilter extends ForwardingNetwork {
 
   private AttemptOutcome filterOutcome(Peer member, AttemptOutcome outcome) {
     return mustHideFingerprint(member, outcome.getTransactionId(), outcome.getDecision())
-        ? outcome.toBuilder().setDecision(removeFingerprint(outcome.getDecision())).build()
+        ? outcome.toBuilder().setDecision(Records.redactDecision(outcome.getDecision())).build()
         : outcome;
   }
 
   private RegisterReply filterReply(Peer member, RegisterReply reply) {
     Register.Builder register = reply.getRegister().toBuilder();
     if (mustHideFingerprint(member, reply.getTransactionId(), register.getAccepted())) {
-      register.setAccepted(removeFingerprint(register.getAccepted()));
+      register.setAccepted(Records.redactDecision(register.getAccepted()));
     }
     if (mustHideFingerprint(member, reply.getTransactionId(), register.getChosen())) {
-      register.setChosen(removeFingerprint(register.getChosen()));
+      register.setChosen(Records.redactDecision(register.getChosen()));
     }
     return reply.hasRegister() ? reply.toBuilder().setRegister(register).build() : reply;
   }
@@ -80,9 +80,5 @@ public final class FingerprintFilter extends ForwardingNetwork {
         && !TransactionIdTag.matchesAny(
             idScope.createTags(member.principal()),
             TransactionId.fromByteArray(transactionId.toByteArray()).uuid());
-  }
-
-  private static Decision removeFingerprint(Decision decision) {
-    return decision.toBuilder().setReceipt(Records.redactReceipt(decision.getReceipt())).build();
   }
 }

@@ -250,6 +250,9 @@ final class DishonestClientScenarioTest extends MemberScenario {
     runSeconds(2);
     sendAndWait(createRead(honest.getReceiptKey(), 0));
     sendAndWait(Message.newBuilder().setOutcomeRequest(createQuery(honest)));
+    sendAndWait(
+        Message.newBuilder()
+            .setOutcomeRequest(createQuery(honest).setTransactionId(own.transactionId())));
 
     assertThat(eve.getReceivedMessages())
         .anyMatch(envelope -> envelope.message().hasRegisterReply());
