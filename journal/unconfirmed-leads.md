@@ -55,3 +55,11 @@ Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These ol
 - A gateway's 403 for its `Host` ends a Java watch for good, although another gateway would serve it.
 - A gateway's live heap rose by about 10 kB for each watching member that made a few calls, in runs that were too short to show a bound.
 - In one run with a lost shard, the pages of 150 members delayed a gateway's other listings by 3 s, presumably through its memory budget.
+
+## Revocations and limits on memory and disk
+
+All are from reading the code.
+
+- New nodes may become a shard's majority before they have pulled a very large table of revocations, and ignore members until they have.
+- Two delegated requests that read large values under locks may each hold a part of the delegate's budget. Both then wait until one falls back to a snapshot and is refused.
+- A node that lacks only the margin for a move stays eligible, and is left out of plans for 20 s. About ten of them near a shard may keep it from moving to others. Repairs need no margin.

@@ -374,9 +374,11 @@ class CredentialEndToEndTest {
     restartAllNodes(latestIssuer.createNodeInvite("n".repeat(Credentials.MAX_SUBJECT_BYTES), null));
 
     try (QuorateClient client = QuorateClient.connect(member);
+        QuorateClient administrator = QuorateClient.connect(fullInvite);
         QuorateClient current =
             QuorateClient.connect(latestIssuer.createMemberInvite("ada", CALENDARS, null))) {
       assertRejected(() -> client.getRecord(KEY), Reason.REPLACED);
+      assertRejected(() -> administrator.getRecord(KEY), Reason.REPLACED);
       assertThat(current.getRecord(KEY).getVersion()).isZero();
     }
   }

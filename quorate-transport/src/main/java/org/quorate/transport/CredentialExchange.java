@@ -3,6 +3,7 @@ package org.quorate.transport;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Credentials;
@@ -127,7 +128,12 @@ final class CredentialExchange {
     if (pairing.claims == null) {
       return null;
     } else if (decodePrincipal(pairing.claims).isMember()) {
-      return isReadOnlyRequest(signed) ? signed : null;
+      // An invite that this node cannot verify may have signed, and must get its rejection.
+      byte[] unverified =
+          pairing.claims.isEmpty() && messageBytes > 0 && !isReadOnlyRequest(signed)
+              ? Arrays.copyOf(signed, messageBytes)
+              : signed;
+      return isReadOnlyRequest(unverified) ? unverified : null;
     } else if (key == null || messageBytes < 0) {
       return null;
     }
