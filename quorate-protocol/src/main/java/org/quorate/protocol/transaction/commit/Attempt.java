@@ -345,7 +345,9 @@ public final class Attempt implements RegisterCall.Listener {
         requests.createLockRequest(isReadLocked ? 0 : requests.computeVoteTimestamp());
     // R11: backups save half a round trip, and about double the owners' messages.
     if (writeSet.hasConditions() && !(isReadLocked && context.requester().hasRecentOverload())) {
-      request.addAllBackups(owners.selectDecisionOwners(BACKUP_COUNT));
+      // The next waiter then needs the fastest accepts, and not that of the slowest backup.
+      request.addAllBackups(
+          owners.selectDecisionOwners(sendsCopies() ? Shards.OWNER_COUNT : BACKUP_COUNT));
     }
     request.setAbortsTransaction(receipt.getAborted());
     owners.fixLearner(request.getLearner());
@@ -678,8 +680,12 @@ public final class Attempt implements RegisterCall.Listener {
   }
 
   /** An attempt that has waited is in the latency tail already, where copies gain the most. */
+  private boolean sendsCopies() {
+    return hasWaited && context.getCopyCount() > 1;
+  }
+
   void sendWaiterDuplicates(QuorumCall<?> call) {
-    if (hasWaited && context.getCopyCount() > 1) {
+    if (sendsCopies()) {
       call.sendDuplicates();
     }
   }
