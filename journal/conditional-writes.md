@@ -1,8 +1,5 @@
 # Every write is a condition of the proposal
 
-**Unfinished, and not in the product.** The commits 35b94d3b, 0eb65422, ec072372 and 33f884b4 have it, on top of 09c731d6; a merge keeps them in the history without their changes.
-[What remains](#what-remains) lists the failing tests and the checks that have not run.
-
 **Problem.** Decision owners accepted a `COMMIT` before its small writes had their quorums, so an accepted `COMMIT` could be impossible to apply.
 That caused [`fork-commits-refused-write`](bugs/fork-commits-refused-write.md), [`revival-prefers-broken-orphan`](bugs/revival-prefers-broken-orphan.md) and a part of
 [`undelivered-commit-locks-healthy-records`](bugs/undelivered-commit-locks-healthy-records.md).
@@ -10,6 +7,7 @@ That caused [`fork-commits-refused-write`](bugs/fork-commits-refused-write.md), 
 **Decision.** A proposal writes only its receipt, and every other change is a condition; see [the protocol](../docs/protocol/transactions.md#round-2-write-and-propose).
 Owners reject a coordinator's proposal with another write, and a member's request in the mode `WRITE`. They still trust a coordinator that says it has counted the quorums,
 because they do not know its keys. A modified member can thus skip its own writes, as before.
+The alternative, to remove lock breaks, would have raised the median by 340 ms and left the first bug. The wire version is 6, and no stored format has changed.
 
 | | |
 |---|---|
@@ -20,7 +18,26 @@ because they do not know its keys. A modified member can thus skip its own write
 
 ## Cost
 
-A one-line prototype raised the simulated median of `standard` by about 140 ms. This branch has not been measured.
+Simulated on 50 nodes, with `--scale 0.05 --duration 30s --warm-up 8s --seed 1`, one run each. The second build also has other fixes of the same day.
+
+| p50 / p99, ms | 63008b43 | With conditions |
+|---|---|---|
+| `standard` | 888 / 1,484 | 1,033 / 1,778 |
+| `lending-rights` | 1,083 / 1,872 | 1,235 / 2,108 |
+
+A contended record pays that delay for each rival. Its next waiter also needed the accepts of all four backups, so an attempt that has waited now makes all decision owners backups.
+
+| One record, 50 to 300 ms | Before | 4 backups | All owners |
+|---|---|---|---|
+| Simulated, no loss, 4 to 20 writers, two seeds: commits/s | 2.1 to 3.1 | 2.0 to 2.1 | 2.0 to 2.45 |
+| Simulated `hot-record`, scale 0.01: commits in 40 s, at 100 bookings/s | 91 | 21 | 47 |
+| 7 real nodes, 2 bookings/s: commits of 60; median | 60; 0.9 s | 53; 10.0 s | 60; 4.4 s |
+| The same at 5/s: commits of 150 | 104 | 58 | 69 |
+
+Each real figure is one run. The first two columns of those are from an independent, model-run test of e081b48a and f5a814c6.
+Assuming 2 round trips for each queued commit, in place of 4/3, refused more calls and committed fewer, so that estimate stays.
+
+Conditions also made [`overload-collapse`](bugs/overload-collapse.md) worse, until read-locked writes stopped using backups under overload.
 
 A revival no longer redelivers a write that only lost owners had. In 20 runs of `RandomRevivalTest#keepsEveryWriteThatSurvivesAndReusesNoVersion`, that did not show:
 
@@ -33,7 +50,7 @@ That test now asserts that a revival's list has each ID that resolves as committ
 
 ## Displaced tests
 
-`CarriedProposal` gives the owners the register of an earlier release. "Carried" means that a test now uses it, with its assertions unchanged. No second reader has checked this table.
+`CarriedProposal` gives the owners the register of an earlier release. "Carried" means that a test now uses it, with its assertions unchanged.
 
 | Test | Replacement or reason |
 |---|---|
@@ -41,7 +58,7 @@ That test now asserts that a revival's list has each ID that resolves as committ
 | `ForkedBreakScenarioTest`, and its mutation | Unreachable: acknowledgements prove nothing, and no break overturns an accept that a client has counted |
 | `LockBreakScenarioTest`, `LostBreakScenarioTest`, `RevivedWriteScenarioTest` | Carried. The assertion and the mutation on `may_lack_break` are gone with the field |
 | `LostBreakScenarioTest#survivorThatOnlyClientsReachAbandonsOrphan` | The survivor accepts nothing without votes, so it now gets the coordinator's announcement |
-| `LostBreakScenarioTest#revivalKeepsRivalWhoseWriteFollowsOrphanWrite` | Carried, and still an expected failure: the bug remains for two stored proposals of an earlier release. New: `revivalCommitsNoOrphanOfThisReleaseBesideLostRival` |
+| `LostBreakScenarioTest#revivalKeepsRivalWhoseWriteFollowsOrphanWrite` | Carried, and passes since a closed shard reads the breaks in its stored proposals. New: `revivalCommitsNoOrphanOfThisReleaseBesideLostRival` |
 | `ForkedLockScenarioTest` (4), `RivalResumptionScenarioTest#closedShardTakesOnlyWritesOfKeptBranch`, `VersionFloorScenarioTest#secondRevivalRefusesWriteOfFirstLostChain` | They send a recovery's ballot or mode |
 | `LockingReadScenarioTest#chosenCommitStaysHidden...`, `RevivalScenarioTest#closedShardTakesWrites...`, `EarlyDelegationScenarioTest#commitOfCrashedDelegate...` | Carried. The last two have a new twin without a carried write. The mutation "Accepts alone prove a commit" became "An owner accepts COMMIT before its writes have their quorums" |
 | `ForkedOutcomeScenarioTest` | The expected failure passes, and now asserts the abort and both records; it covers `clientReportsNoCommitWhoseWriteRecoveryCouldNotDeliver`. `forkStops...` is carried. The learner's mutation is gone, because it counts no write |
@@ -51,21 +68,17 @@ That test now asserts that a revival's list has each ID that resolves as committ
 | `AttemptTest`, `TrafficScenarioTest`, `DeclaredWriteScenarioTest`, `EarlyDelegationScenarioTest#bookingNeedsNoVote` | They state the new states, modes, delays and recipients |
 | `EarlyDelegationScenarioTest#delegateAbandonsAttemptWithSilentWrite...` | Awaits the request for recovery in place of a renunciation |
 | `SendOnlyOwnerScenarioTest`, `SnapshotScenarioTest` (2), `RevivedOutcomeScenarioTest` | Other message rules or a shorter wait reach the same state |
-| `RandomLockBreakTest`, `RandomRevivalTest#commitsNoBrokenAttempt...` | The two counters of overturned commits are unreachable. Neither test has a carried write any more, so check their mutations |
+| `RandomLockBreakTest`, `RandomRevivalTest#commitsNoBrokenAttempt...` | The two counters of overturned commits are unreachable. Their mutations still fail |
 
-## What remains
+## Checks
 
-One run of all scenarios, before the last fixes, had 57 failures in 19 classes. These were left, and only the second has been rerun on the current base:
+- **Enforcement.** `ConditionalWriteScenarioTest` and `DishonestClientScenarioTest` send proposals with writes, as an administrator and as a member.
+- **Upgrade.** `StoreImageScenarioTest` restarts on the rows that e081b48a stored with a chosen, a delegated, a minority's and a broken proposal in flight. `StoreFixtureTest` opens the stores of four releases, each with an unapplied commit.
+- **Random seeds** 960001 to 960300 had no undiagnosed failure. Seed 960116 has a partitioned rollback, and is attributed to `fork-deletes-commits`.
 
-| Test | Diagnosis |
-|---|---|
-| `LoadStepScenarioTest#commitsAgainWhileStepFromManyClientsLasts`, `#refusesNothingSoonAfterStepThatOverflowsTheQueues` | **A real regression,** of [`overload-collapse`](bugs/overload-collapse.md). The first has 6 to 44 commits with seeds 1 to 3, against 225 to 256. Fewer first rounds are rejected in the first 2 s, and the unanswered clients then send about 10 times as many route requests, which sustains the collapse |
-| `ResumedOwnerScenarioTest#upgradedForkOfEpochThatNetworkHasResumedSetsItsCommitsAside` | Not diagnosed. The fork archives no record; it has no commit in flight |
-| `SettlementBoundScenarioTest#settlesOrphansAfterManyCommits` | Not diagnosed. 4,999 of 5,000 calls of the load were counted |
-| `SettlementBoundScenarioTest#admitsNoMoreDeclinesThanItCanSettle`, `LostShardScenarioTest#freesRecordsWithinTenSeconds...` (seed 3), `OrphanOverloadScenarioTest#resolvesIdsAndWrites...`, `LongOutageScenarioTest#movesShardsBackInOlderNetwork` | Their loads have no read-locked write, so the setup's commit has probably changed the random draws. Other changes of messages have flipped the first and the last two. Compare several seeds |
+## Wrong guesses
 
-For the first row, none of these helped: no backups after a rejection, or on a LAN; a quorum of backups; no progress messages in round 2; no duplicates.
-With no backups at all, 1 of 3 seeds recovered. Limiting the route requests of unanswered first rounds is untried.
-
-Not run: any mutation (they only apply), the static checks, the other models, the unit tests of other modules, the random seeds, the benchmarks, and anything on real nodes.
-Not written: the three bugs' journal files, the README, the changelog, a row in `model/README.md`, and a higher wire version, which the removed fields need.
+- **That the failures of distant scenarios were regressions.** Five were races in their setups, and those that were compared fail at 63008b43 with other seeds. One was a real tail of [lock breaks](bugs/slow-lock-break.md).
+- **That only tests depended on the states of an attempt.** A read-locked proposal used to end the progress messages. As a conditional one it did not, so a coordinator whose second round was lost kept its locks for 9 s.
+  Progress now stops after three unanswered transmissions of small writes.
+- **That a passing test still reached its rule.** Eight mutations survived, because their tests needed a carried write or an early accept, or relied on timing. Each has a test that forces its case now.

@@ -1,22 +1,23 @@
 # A revival can commit an orphan in place of its acknowledged rival
 
-**Open.** Shown in the simulator with a forced message order, and not tried on real processes.
+**Fixed, except for some proposals that an earlier release has stored.** Found in the simulator, and reproduced on real processes by an independent, model-run test.
 
-**Trigger.** A majority [breaks](../lost-breaks.md) the read lock of T, whose `COMMIT` is chosen but undelivered. U writes that key, and its client is told that it has committed.
-The majority is then lost for good. The survivor has accepted both proposals, and has received no break, no lock request and no outcome of either.
+**How it showed.** A majority [broke](../lost-breaks.md) the read lock of T, whose `COMMIT` was accepted but undelivered. U wrote that key, and its client was told that it had committed.
+The majority was then lost for good, and the survivor had received no break, no lock request and no outcome of either. If T's write reached the closed shard first, T committed on the version that U had used, and U was abandoned.
 
-**Symptom.** The result depends on which recovery's write reaches the closed shard first.
+**Cause.** Decision owners accepted T's `COMMIT` before its write had a quorum, so only the lost majority knew that it must not commit.
 
-| First write | Result |
+**Fix.** With [conditional writes](../conditional-writes.md), a chosen break excludes the quorum that an accept needs, so T is never accepted. On real processes T is now aborted.
+U's write is still lost if only lost owners had it, which is [`revival-half-applies`](revival-half-applies.md).
+
+For proposals of an earlier release, an owner of a closed shard also restores the breaks that its own stored proposals list, before it answers a delivery.
+That scans its pending rows once for each such write.
+
+**What remains.** T has a stored proposal of an earlier release, the network is upgraded before the revival, and no owner of the closed shard has U's write or U's proposal. By the code, T then commits if its write arrives first.
+
+| U's proposal | Fix |
 |---|---|
-| U's | U is whole, and T is abandoned. |
-| T's | T commits. U loses all its writes, its ID resolves as `EXPIRED`, and the command does not list it. |
+| Is undecided in another shard | Not built: the barrier gets a first phase, in which every decision shard sends the breaks that its proposals list |
+| Is lost, or was dropped with U's outcome | None. The survivors have the same state as if the lost majority had acknowledged T's write, and T's client had been told that it has committed |
 
-This is not [`revival-half-applies`](revival-half-applies.md), in which the survivors lack the data. Both rows start from the same store.
-
-**Cause.** A closed shard learns of a break from its records and locks. Here only U's proposal lists it.
-
-**Possible fix, neither modelled nor built.** The barrier gets two phases. In the first, every decision shard sends the closed shard the breaks that its unsettled proposals list.
-The closed shard acknowledges writes only in the second.
-
-**Tests.** `LostBreakScenarioTest.revivalKeepsRivalWhoseWriteFollowsOrphanWrite` is expected to fail. `revivalKeepsRivalWhoseWritePrecedesOrphanWrite` passes.
+**Tests.** `LostBreakScenarioTest`: `revivalCommitsNoOrphanOfThisReleaseBesideLostRival` and `revivalKeepsRivalWhoseWriteFollowsOrphanWrite`. What remains has no test.
