@@ -1,17 +1,31 @@
 # A commit that cannot reach one shard locks records of others
 
-**Found by** [attributing the failed bookings](../failure-containment.md) of `regional` in the simulator.
+**Narrowed.** Found by [attributing the failed bookings](../failure-containment.md) of `regional` in the simulator.
 
-**How it shows.** While a shard has no quorum, up to 4% of the bookings on other shards fail.
+**How it shows.** While a shard has no quorum, up to about 3% of the bookings on other shards fail in the simulator. On 400 real nodes, 7 to 17% did, which has not been measured again.
 
-**Cause.** An attempt has sent its writes when one of its shards is lost. It may have committed, so its other records, most of them hot, stay locked until that shard returns.
+**Cause.** An attempt has sent its writes when one of its shards is lost. If it may have committed, its other records, most of them hot, stay locked until that shard returns.
 
-**Partly fixed** by [renunciation](../renunciation.md). The locks still stay in these cases:
+**Fix for a lost record shard.** With [conditional writes](../conditional-writes.md), a write without a quorum keeps the `COMMIT` from being accepted, so a recovery abandons the attempt,
+also if its client has vanished. That replaces [renunciation](../renunciation.md), which needed every recipient of the accepts.
 
-- The lost shard has the attempt's decision record.
-- The coordinator, the learner, a backup or a waiter that has the accepts is gone, or the coordinator has met an overload.
-- The decision shard has changed its epoch since it granted the receipt.
+`simulate --profile regional --scale 0.02 --nodes 50 --cpu-slowdown 10 --warm-up 1s --install-routes --duration 240s`, one run each, with no violation or remaining lock.
+The shares are of the bookings whose records all had a quorum. The builds lose different nodes with one seed, and the failures were not attributed again.
 
-**Test.** `LostShardScenarioTest#servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost`, an expected failure.
+| Committed | Seed | Partition | Kill | From 10 s after the kill |
+|---|---|---|---|---|
+| 63008b43 | 2 | 99.8% | 97.0% | 96.5% |
+| With conditions | 2 | 100% | 98.7% | 94.5% |
+| 63008b43 | 3 | 100% | 97.2% | 76.3% |
+| With conditions | 3 | 100% | 96.8% | 68.9% |
 
-**Open conditions.** A shard loses its majority during a commit. If it stores the transaction's ID, or if the client or the learner vanishes too, the transaction's records in other shards stay locked until the shard returns. In the benchmark `regional`, up to 4% of the bookings on healthy shards fail.
+These runs show no clear gain. With no CPU limit, a prototype raised the share in the kill from 98.4 and 98.8% to 99.6%.
+
+**What remains.**
+
+- The lost shard has the attempt's decision record. The record owners cannot tell a `COMMIT` that its lost majority has accepted from one that it has not, so any release could undo a reported commit.
+- A stored proposal of an earlier release waits for every shard of its writes.
+- A live coordinator waits longer for a voted or large write, or if it has met an overload.
+
+**Tests.** `LostShardScenarioTest#servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost` and `#servesRecordOfAcceptedCommitWhoseOtherRecordShardIsLost` pass.
+`#servesWrittenRecordWhoseDecisionShardIsLost` is expected to fail.
