@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -23,6 +24,7 @@ import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.AdmissionRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -415,6 +417,27 @@ class LostShardScenarioTest extends ShardedScenario {
     runSeconds(5);
 
     assertCommitted(startTransactionOnKey(getRoute().getShard(), "9"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "undelivered-commit-locks-healthy-records",
+      withExceptions = KnownBugError.class)
+  void servesWrittenRecordWhoseDecisionShardIsLost() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    startCommit(client, createRemoteId(client), createBlindPut("7"));
+    awaitMessage(Messages.CHANGE);
+    decisionOwners.subList(0, 4).forEach(SimulatedNode::pause);
+    awaitMessage(Messages.matchVote(Vote.Kind.ACKNOWLEDGED));
+    client.crash();
+    runSeconds(10);
+
+    Call rival = startTransactionOnKey(getRoute().getShard(), "9");
+
+    KnownBugError.throwIf(
+        isRefused(rival, RefusalReason.CONFLICT) || isRefused(rival, RefusalReason.UNAVAILABLE));
+    assertCommitted(rival);
   }
 
   private Call startTransferAndLoseOtherShard() {
