@@ -1,6 +1,6 @@
 # An HTTP watch starves beside its client's reads
 
-**Fixed.** Found by an independent, model-run test.
+**Narrowed.** Found by an independent, model-run test.
 
 **How it showed.** At 1 Mbit/s, a client watches a busy key with a record of 100 kB, and also polls or watches the busy key alone. The first watch delivers nothing for 45 s, and stays `CONNECTED`. The TypeScript client shows it too.
 
@@ -11,4 +11,4 @@ A locked read does not wait, because rivals wait for it.
 
 **Cost.** Such a result is late by up to 5 s, or half of its remaining timeout. A snapshot that takes longer can still be overtaken, as over UDP.
 
-**Tests.** `HttpProgressTest#watchDeliversBesideReadsOfItsBusyKey` and `progress.test.ts`.
+**Tests.** `HttpProgressTest#watchDeliversBesideReadsOfItsBusyKey` and `progress.test.ts`. `#slowWatchDeliversBesideReadsOfItsBusyKey`, whose snapshots take over 5 s, is expected to fail.

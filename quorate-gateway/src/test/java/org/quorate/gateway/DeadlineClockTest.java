@@ -14,15 +14,15 @@ import org.quorate.protocol.wire.Message;
 /** A gateway whose wall clock differs from the network time by an hour. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DeadlineClockTest {
-  private static final long HOUR_MILLIS = 3_600_000;
+  private static final long SKEW_MILLIS = 60_000;
 
   @Test
   void gatewayWithSlowClockRefusesRequestAfterItsDeadline(@TempDir Path directory)
       throws Exception {
     try (QuorateNode node = TestGateway.startNode(directory);
-        TestGateway gateway = startGateway(node, /* networkLeadMillis= */ HOUR_MILLIS)) {
+        TestGateway gateway = startGateway(node, /* networkLeadMillis= */ SKEW_MILLIS)) {
       String id = gateway.sendRequest("POST", "/v1/ids", "").getField("/id");
-      long deadlineMillis = System.currentTimeMillis() + HOUR_MILLIS / 2;
+      long deadlineMillis = System.currentTimeMillis() + SKEW_MILLIS / 2;
 
       TestGateway.Reply reply =
           gateway.sendTransaction(
@@ -37,7 +37,7 @@ class DeadlineClockTest {
   @Test
   void gatewayWithFastClockReportsNetworkTime(@TempDir Path directory) throws Exception {
     try (QuorateNode node = TestGateway.startNode(directory);
-        TestGateway gateway = startGateway(node, /* networkLeadMillis= */ -HOUR_MILLIS)) {
+        TestGateway gateway = startGateway(node, /* networkLeadMillis= */ -SKEW_MILLIS)) {
       long clockMillis =
           gateway
               .getUri("/v1/time")
@@ -46,7 +46,7 @@ class DeadlineClockTest {
               .getHeaderFieldLong("Quorate-Clock-Ms", 0);
 
       assertThat(System.currentTimeMillis() - clockMillis)
-          .isBetween(HOUR_MILLIS / 2, 2 * HOUR_MILLIS);
+          .isBetween(SKEW_MILLIS / 2, 2 * SKEW_MILLIS);
     }
   }
 

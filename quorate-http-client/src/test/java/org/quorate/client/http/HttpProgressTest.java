@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionResult;
@@ -31,6 +32,7 @@ import org.quorate.client.QuorateClient;
 import org.quorate.client.RecordClient;
 import org.quorate.client.TransactionFunction;
 import org.quorate.client.UnfinishedTransaction;
+import org.quorate.testing.KnownBugError;
 
 /** Calls that should make progress. Each test forces its order of events, and measures no speed. */
 @Tag("slow")
@@ -188,9 +190,19 @@ class HttpProgressTest extends NetworkTest {
     assertThat(copy.getCount()).isOne();
   }
 
-  /** A read of the busy key alone overtakes each snapshot of the watch, as on a slow link. */
   @Test
   void watchDeliversBesideReadsOfItsBusyKey() throws Exception {
+    assertThat(getFirstWatchedVersion(/* rereadSeconds= */ 2)).isLessThanOrEqualTo(MAX_RIVAL_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "http-watch-starved-by-own-reads", withExceptions = KnownBugError.class)
+  void slowWatchDeliversBesideReadsOfItsBusyKey() throws Exception {
+    KnownBugError.throwIf(getFirstWatchedVersion(/* rereadSeconds= */ 30) > MAX_RIVAL_COUNT);
+  }
+
+  /** A read of the busy key alone overtakes each snapshot of the watch, as on a slow link. */
+  private long getFirstWatchedVersion(int rereadSeconds) throws Exception {
     CompletableFuture<RecordClient> client = new CompletableFuture<>();
     CompletableFuture<Long> deliveredVersion = new CompletableFuture<>();
     URI gateway =
@@ -210,7 +222,7 @@ class HttpProgressTest extends NetworkTest {
                 // A client that defers this read lets the snapshot arrive first.
                 client
                     .thenAcceptAsync(reader -> reader.getRecord(BUSY_KEY))
-                    .completeOnTimeout(null, isWatch ? 60 : 2, TimeUnit.SECONDS)
+                    .completeOnTimeout(null, isWatch ? 60 : rereadSeconds, TimeUnit.SECONDS)
                     .join();
               }
               if (isWatch) {
@@ -229,7 +241,7 @@ class HttpProgressTest extends NetworkTest {
         records -> deliveredVersion.complete(records.get(BUSY_KEY).getVersion()));
     client.complete(watcher);
 
-    assertThat(deliveredVersion.get()).isLessThanOrEqualTo(MAX_RIVAL_COUNT);
+    return deliveredVersion.get();
   }
 
   /** The client's timeout exceeds that of the test. */
