@@ -43,6 +43,8 @@ Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These ol
 
 ## Restores, revivals and gateways
 
+- `recover` expires commits with a lost write before the shard opens. If the lost majority then returns and is kept, intact commits stay expired.
+- After `--keep`, a later write of the kept branch may pass for the discarded branch's first write, so an ID in a healthy shard could stay committed with no write.
 - A gateway committed nothing for 200 s after two unrelated revivals, for 50 s after a second restore, and for 22 s after nodes had swapped addresses; one run each.
 - In one run, a refused transaction's append appeared after a later revival, probably from a former owner's copy.
 - A revival's list omitted nine half-applied transactions, probably because later writes had replaced their keys.

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Outcome;
@@ -30,14 +31,18 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
   private static final TransactionRequest APPEND =
       TransactionRequest.newBuilder().append(KEY, "x").build();
 
-  /** With only the right to append, a member needs a delegate, which has an ID of its own. */
-  @ParameterizedTest
-  @ValueSource(strings = {"", "read,write:", "append:"})
-  void importExpiresIdThatLocalClockOfEarlierReleaseDatedAfterIt(String rights) {
+  /**
+   * With only the right to append, a member needs a delegate, which has an ID of its own. The
+   * client waits for the nearer date and then tries to commit, and only resolves the other.
+   */
+  @CartesianTest
+  void importExpiresIdThatLocalClockOfEarlierReleaseDatedAfterIt(
+      @CartesianTest.Values(strings = {"", "read,write:", "append:"}) String rights,
+      @CartesianTest.Values(longs = {9_000, 3_600_000}) long leadMillis) {
     startCluster(3);
     Principal principal = createPrincipal(rights);
     SimulatedClient client = cluster.addClient(principal);
-    long wrongMillis = getCreationMillis(client.createTransactionId()) + 3_600_000;
+    long wrongMillis = getCreationMillis(client.createTransactionId()) + leadMillis;
     TransactionId id =
         new TransactionId(
             TransactionIdTag.createPortableTag("")
