@@ -26,5 +26,6 @@ had later commits, so the check passed. Once a revival has its floor, such a reg
 By a model-run reading, the check also takes a later write of a branch that `--keep` keeps for the write of a discarded one, and an ID stays expired if the lost chain is kept after the check.
 A commit that has lost only other writes stays committed, and is [listed](revival-half-applies.md).
 
-**Tests.** `AnnouncedCommitScenarioTest`. `RandomRevivalTest` asserts that each committed ID has its first write, and that no ID with that write is expired for it.
+**Tests.** `AnnouncedCommitScenarioTest`, whose `revivalReportsNoCommitOfEarlierReleaseWithoutItsWrites` is expected to fail. The other remainders have no test.
+`RandomRevivalTest` asserts that each committed ID has its first write, and that no ID with that write is expired for it.
 In 4 runs of three real nodes, a member put 300 keys while the survivor lost 30% of its datagrams. The revivals expired 5, 5, 11 and 19 IDs this way. Every committed ID had its write, and every key was readable.

@@ -1,6 +1,6 @@
 # A fork announces a commit whose write the chosen chain has refused
 
-**Fixed** by [conditional writes](../conditional-writes.md). Found by random seed 236533, which fails with `history_partial_commit` at 790d3665.
+**Fixed** by [conditional writes](../conditional-writes.md), except for proposals that an earlier release has stored. Found by random seed 236533, which fails with `history_partial_commit` at 790d3665.
 
 **How it showed.** A transaction locked records on a [fork](fork-deletes-commits.md), and sent their writes to the real owners, which refused them. Its other writes still applied,
 and its ID resolved as committed. In that seed, a quorum answered `LATE` to two of 16 writes at 42.297 s, and the learner announced `COMMIT` 24 ms later.
@@ -18,3 +18,4 @@ A write that the fork itself acknowledges meets its condition. That case is `for
 **Cost.** One more one-way delay in each commit; see the decision.
 
 **Tests.** `ForkedOutcomeScenarioTest#idWithRefusedWriteDoesNotResolveAsCommitted`, `mutations/conditional-writes.toml` and `mutations/writes.toml`.
+`storedProposalWithRefusedWriteDoesNotApplyInPart`, in the same class, is expected to fail.

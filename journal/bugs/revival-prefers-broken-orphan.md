@@ -13,11 +13,12 @@ U's write is still lost if only lost owners had it, which is [`revival-half-appl
 For proposals of an earlier release, an owner of a closed shard also restores the breaks that its own stored proposals list, before it answers a delivery.
 That scans its pending rows once for each such write.
 
-**What remains.** T has a stored proposal of an earlier release, the network is upgraded before the revival, and no owner of the closed shard has U's write or U's proposal. By the code, T then commits if its write arrives first.
+**What remains.** T has a stored proposal of an earlier release, the network is upgraded before the revival, and no owner of the closed shard has U's write or U's proposal. T then commits if its write arrives first.
 
 | U's proposal | Fix |
 |---|---|
 | Is undecided in another shard | Not built: the barrier gets a first phase, in which every decision shard sends the breaks that its proposals list |
 | Is lost, or was dropped with U's outcome | None. The survivors have the same state as if the lost majority had acknowledged T's write, and T's client had been told that it has committed |
 
-**Tests.** `LostBreakScenarioTest`: `revivalCommitsNoOrphanOfThisReleaseBesideLostRival` and `revivalKeepsRivalWhoseWriteFollowsOrphanWrite`. What remains has no test.
+**Tests.** `LostBreakScenarioTest`: `revivalCommitsNoOrphanOfThisReleaseBesideLostRival` and `revivalKeepsRivalWhoseWriteFollowsOrphanWrite`.
+`revivalCommitsNoStoredOrphanBesideLostRival` is expected to fail, for the second row. The first row has no test.

@@ -15,3 +15,4 @@ Owners treat it like the abort of their own timers, so they refuse it while anot
 the same portable ID may still commit, so the ID gets its outcome when it is resolved. So does each one beyond 4,096 of one client.
 
 **Tests.** `UnaskedIdScenarioTest` and `mutations/unfinished-aborts.toml`. Real nodes were not run.
+`UnaskedIdScenarioTest#settlesIdOfClientThatExitsBeforeItsAbort` is expected to fail.

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.Permission;
@@ -26,8 +27,10 @@ import org.quorate.client.revival.InDoubtList;
 import org.quorate.client.revival.RevivalReport;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -219,21 +222,9 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
     List<Envelope> announcements = watchMessages(matchMessage(Message::hasOutcomeAnnouncement));
     dropMessages(Messages.ANNOUNCEMENT.and(matchRecipients(nodeC)));
     Call call = commitBesideSurvivor(addClient(), createBlindPut("7"), Delivery.NOTHING);
-    AttemptOutcome.Builder outcome =
-        announcements.get(0).message().getOutcomeAnnouncement().toBuilder()
-            .clearEntries()
-            .addEntries(AttemptOutcome.Entry.newBuilder().setKey(getReceiptKey(call.id())));
+    AttemptOutcome outcome = announcements.get(0).message().getOutcomeAnnouncement();
     recoverShards();
-    SimulatedClient sender = addClient();
-    sender.execute(
-        () ->
-            sender
-                .getSession()
-                .getContext()
-                .send(
-                    nodeC.getHost().getPeer(),
-                    Message.newBuilder().setOutcomeAnnouncement(outcome)));
-    runSeconds(1);
+    announceToSurvivor(addClient(), outcome.toBuilder());
     assertCommitted(startCommit(createDecrement()));
     runSeconds(5);
     nodeC.restoreFiles(nodeC.captureDisk());
@@ -244,6 +235,48 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
     assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "9");
+  }
+
+  /** The receipt of an earlier release has no {@code first_write_position}. */
+  @Test
+  @ExpectedToFail(
+      value = "announced-commit-revived-without-writes",
+      withExceptions = KnownBugError.class)
+  void revivalReportsNoCommitOfEarlierReleaseWithoutItsWrites() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient sender = addClient();
+    List<Envelope> announcements = watchMessages(matchMessage(Message::hasOutcomeAnnouncement));
+    dropMessages(Messages.ANNOUNCEMENT.and(matchRecipients(nodeC)));
+    Call call = commitBesideSurvivor(addClient(), createBlindPut("7"), Delivery.NOTHING);
+    AttemptOutcome announcement = announcements.get(0).message().getOutcomeAnnouncement();
+    Decision.Builder decision = announcement.getDecision().toBuilder();
+    decision.setReceipt(decision.getReceipt().toBuilder().clearFirstWritePosition());
+    announceToSurvivor(sender, announcement.toBuilder().setDecision(decision));
+
+    recoverShards();
+
+    Outcome outcome = resolveOutcome(call.id());
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
+    KnownBugError.throwIf(outcome == Outcome.COMMITTED);
+    assertThat(outcome).isEqualTo(Outcome.EXPIRED);
+  }
+
+  /** Sends {@code outcome} to C, with the receipt key as its only entry. */
+  private void announceToSurvivor(SimulatedClient sender, AttemptOutcome.Builder outcome) {
+    outcome
+        .clearEntries()
+        .addEntries(
+            AttemptOutcome.Entry.newBuilder()
+                .setKey(Keys.getReceiptKey(outcome.getTransactionId())));
+    sender.execute(
+        () ->
+            sender
+                .getSession()
+                .getContext()
+                .send(
+                    nodeC.getHost().getPeer(),
+                    Message.newBuilder().setOutcomeAnnouncement(outcome)));
+    runSeconds(1);
   }
 
   /** Commits {@code request} on A and B, which are then lost. */

@@ -19,13 +19,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -114,7 +117,8 @@ class ForkedOutcomeScenarioTest extends ShardedScenario {
 
   @Test
   void idWithRefusedWriteDoesNotResolveAsCommitted() {
-    Call call = startTransferWithRefusedWrite();
+    startFork();
+    Call call = startTransferWithRefusedWrite(client);
     call.awaitResult();
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
@@ -122,11 +126,30 @@ class ForkedOutcomeScenarioTest extends ShardedScenario {
         .isEqualTo(Map.of(KEY, "10", otherKey, "10"));
   }
 
-  /** The decision shard is real, and the fork that has granted the lock stops before round 2. */
-  private Call startTransferWithRefusedWrite() {
+  /** The real decision shard chooses a {@link CarriedProposal}, and cannot withdraw it. */
+  @Test
+  @ExpectedToFail(value = "fork-commits-refused-write", withExceptions = KnownBugError.class)
+  void storedProposalWithRefusedWriteDoesNotApplyInPart() {
     startFork();
+    SimulatedClient injector = cluster.addClient();
+    CarriedProposal.replaceNextProposal(cluster, injector, UnaryOperator.identity());
+    Call call = startTransferWithRefusedWrite(injector);
+    call.awaitResult();
+
+    Outcome outcome = resolveOutcome(call.id());
+
+    KnownBugError.throwIf(
+        outcome == Outcome.COMMITTED
+            && cluster
+                .readRecords(List.of(KEY, otherKey))
+                .equals(Map.of(KEY, "10", otherKey, "13")));
+    assertTransferIsWhole();
+  }
+
+  /** The decision shard is real, and the fork that has granted the lock stops before round 2. */
+  private Call startTransferWithRefusedWrite(SimulatedClient proposer) {
     dropMessages(CHANGE.and(toFork));
-    MessageRule proposals = holdMessages(REGISTER_REQUEST.and(matchSenders(client)));
+    MessageRule proposals = holdMessages(REGISTER_REQUEST.and(matchSenders(proposer)));
     Call call = startTransferDecidedBy(otherKey);
     awaitMatches(proposals, otherOwners.size());
     forkOwners.forEach(SimulatedNode::crash);

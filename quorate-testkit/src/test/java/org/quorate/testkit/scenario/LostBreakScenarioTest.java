@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
@@ -26,6 +27,7 @@ import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -165,6 +167,23 @@ class LostBreakScenarioTest extends MemberScenario {
   void revivalKeepsRivalWhoseWriteFollowsOrphanWrite() {
     assertThat(reviveWithUndeliveredRival(/* isOrphanFirst= */ true))
         .containsExactly("rival", "rival", null);
+  }
+
+  /** A receives neither the write nor the proposal of the rival, so nothing lists the break. */
+  @Test
+  @ExpectedToFail(value = "revival-prefers-broken-orphan", withExceptions = KnownBugError.class)
+  void revivalCommitsNoStoredOrphanBesideLostRival() {
+    breakLock(Orphan.WRITE);
+    dropCommitsAtSurvivor();
+    dropMessages(Messages.LOCK_REQUEST.or(Messages.REGISTER_REQUEST).and(matchRecipients(nodeA)));
+    assertCommitted(startRival(Rival.CHECKED_PUT, /* version= */ 1));
+    runSeconds(1);
+
+    reviveSurvivor();
+
+    KnownBugError.throwIf("7".equals(readValue(KEY)) && "7".equals(readValue(ORPHAN_KEY)));
+    assertThat(readValue(KEY)).isIn("10", "rival");
+    assertThat(readValue(ORPHAN_KEY)).isNull();
   }
 
   /**

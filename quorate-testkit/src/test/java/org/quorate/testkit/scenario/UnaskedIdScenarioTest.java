@@ -7,9 +7,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.LinkModel;
 
@@ -28,6 +30,25 @@ class UnaskedIdScenarioTest extends MemberScenario {
     removeNetworkFaults();
 
     assertAbortedWithinBound(call.id());
+  }
+
+  @Test
+  @ExpectedToFail(value = "unknown-id-never-settles-unasked", withExceptions = KnownBugError.class)
+  void settlesIdOfClientThatExitsBeforeItsAbort() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    dropMessages(Messages.matchSenders(client));
+    Call call = startCommit(client, client.createPortableTransactionId(), createCheckedPut("9"));
+    assertUnknown(call);
+    client.crash();
+
+    removeNetworkFaults();
+    cluster.runFor(SETTLE_BOUND);
+    Outcome outcome = addClient().startPeekOutcome(call.id()).awaitResult();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    KnownBugError.throwIf(outcome == Outcome.UNKNOWN);
+    assertThat(outcome).isEqualTo(Outcome.ABORTED);
   }
 
   @Test
