@@ -54,3 +54,8 @@ The seeds of 5c9cbfaa have [their own file](bugs/seeds-of-5c9cbfaa.md). Those of
 | 296030, 296948, 310553 | A restart in a handoff, and [a second resumption](bugs/interrupted-handoff-resumes-twice.md) |
 | 293466 | The ID's holder was cut off until 11 s before the check failed, as in 322612 |
 | 307859 | Stale routes named one silent node, as in 323595 |
+
+## With conditional writes
+
+Seeds 930001 to 931200 at 007689e6 had no failure. 930559 and 930657 were inconclusive, and the simulator attributed a lost commit of 930458 to
+[fork-deletes-commits](bugs/fork-deletes-commits.md). None of the three was replayed.
