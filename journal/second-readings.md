@@ -70,22 +70,22 @@ Another independent, model-run review read these, and ran nothing.
 
 ## Conditional writes, and the fixes beside them
 
-An independent, model-run review read each changed test, invariant and mutation from 63008b43 to "Record the real runs of the check for lost writes". Every verdict is from reading.
+An independent, model-run review read each changed test, invariant and mutation from 63008b43 to "Date the README's figures, and count the latest random runs". Every verdict is from reading.
 
 | Weaker | What it no longer detects | Smallest repair |
 |---|---|---|
-| `HttpProgressTest#watchDeliversBesideReadsOfItsBusyKey` | A reread takes 2 s, not 30 s. Reads wait for at most 5 s, so the original form still starves, and [the bug](bugs/http-watch-starved-by-own-reads.md) is only narrowed | The original form as an expected failure |
+| `HttpProgressTest#watchDeliversBesideReadsOfItsBusyKey` | A reread takes 2 s, not 30 s. Reads wait for at most 5 s, so the original form still starves, and [the bug](bugs/http-watch-starved-by-own-reads.md) is only narrowed | Done: the original form is an expected failure |
 | `OrphanOverloadScenarioTest#resolvesIdsAndWrites...` | It permits 25% of refusals, not 5%, and repeats a write only after all locks are gone. The earlier limit held by chance, and the check of each refusal's cause is new | A limit near the measured sum, and the repetition before the wait |
 | `SettlementBoundScenarioTest#admitsNoMoreDeclines...` | Admission may fall from 40 to 29 a second | The earlier rate, as a mean of several seeds |
-| `DeadlineClockTest`, for `delayedRequestDoesNotCommitAtGatewayWithSlowerClock` | The skew was a minute. The replacement passes with any limit below 30 minutes, and the product's is 1 s | A lead of 60 s |
-| `ForkedOutcomeScenarioTest` | Both tests of a refused write that a real decision shard has chosen are gone. A stored proposal [can still apply in part](bugs/fork-commits-refused-write.md) | The earlier expected failure, with `CarriedProposal` |
+| `DeadlineClockTest`, for `delayedRequestDoesNotCommitAtGatewayWithSlowerClock` | The skew was a minute. The replacement passed with any limit below 30 minutes, and the product's is 1 s | Done: a skew of 60 s |
+| `ForkedOutcomeScenarioTest` | Both tests of a refused write that a real decision shard has chosen were gone. A stored proposal [can still apply in part](bugs/fork-commits-refused-write.md) | Done: an expected failure with `CarriedProposal` |
 | `RandomRevivalTest#commitsNoBrokenAttempt...`, `RandomLockBreakTest` | No orphan has an accepted `COMMIT`. Only scripted scenarios now reach the delivery and the breaks of stored proposals | Carried proposals for the 4 orphans |
 | `DecisionInvariant` | Stricter for this release's proposals. A carried one may now be abandoned without a break, and any recovery's proposal with a revocable write is exempt | Exempt only the injected ballot, and only after a break |
 | The mutation "Accepts alone prove a commit" | `OpenAttempt.publishReply` still withholds the accepts of a carried proposal, and no mutation removes that | One for `getWritesCount() > 1` |
 
 | Accepted | Verdict |
 |---|---|
-| Other expected failures that became plain tests, `AnswerFilter`, the first write in `RandomRevivalTest`, the setups of `DecisionScenarioTest`, `LateReceiptScenarioTest` and `UnopenedRevivalScenarioTest` | Stricter |
+| Other expected failures that became plain tests, `AnswerFilter`, `CheckedAppendScenarioTest`, `ImportExpiryScenarioTest`, the first write in `RandomRevivalTest`, the setups of `DecisionScenarioTest`, `LateReceiptScenarioTest` and `UnopenedRevivalScenarioTest` | Stricter |
 | `RenunciationScenarioTest`, `ForkedBreakScenarioTest`, `Renunciation.tla`, the cases with acknowledgements in `OutcomeProofTest` and `InvariantTest`, and their mutations | Unreachable |
 | The other [displaced tests](conditional-writes.md#displaced-tests), `replaceMajorityWithBackup`, `VersionInvariant`, `LostShardScenarioTest`, `DishonestClientScenarioTest`, mutations with another test or text | As strict. Only `StoreImageScenarioTest` has stored proposals at their real ballot |
 | A second client's nested commit, a postdated ID, the status 404 and 421, a decline under locks, a deletion under a prefix, a lost first write, the unused postdated credential, the version numbers | Deliberate, and as exact as before. `keepsDelegatedCommit` has no write, which `AnnouncedCommitScenarioTest` covers |
@@ -97,6 +97,8 @@ An independent, model-run review read each changed test, invariant and mutation 
 | [live-backup-half-applies](bugs/live-backup-half-applies.md) | **Does not hold.** No fix makes the transfer whole, but the promises permit a refusal. The copies also differ now: a receipt has `first_write_position`. Left to try: the revival's check for lost writes at an adoption, and a closed shard if it finds one |
 | [restored-member-id-reported-aborted](bugs/restored-member-id-reported-aborted.md) | **Holds only for today's IDs.** Left to try: a few bits of a member's ID that hash the generation without the subject, or a subject as an option of the resolution |
 | [postdated-credential-survives-revocation](bugs/postdated-credential-survives-revocation.md) | **Holds only while dates order credentials.** Issuing through the network is not the only fix: a revocation could end every credential of its subject that does not name it. The next invite then needs the output of `revoke` |
+| [revival-prefers-broken-orphan](bugs/revival-prefers-broken-orphan.md) | **The states are equal, but need not end differently.** No promise outlives a majority. Left to try: expire and list a stored proposal whose write no survivor has, as for a lost first write. That also expires some reported commits |
+| [undelivered-commit-locks-healthy-records](bugs/undelivered-commit-locks-healthy-records.md) | Holds for an acknowledged write whose decision shard is lost |
 | [failed-revival-returns](bugs/failed-revival-returns.md) | Holds for the opening. It does not cover setting aside the commits of a chain that has resumed since, for which the conflict rule is left to try |
 | [restore-leaves-old-majority-serving](bugs/restore-leaves-old-majority-serving.md) | Holds for old nodes that are cut off. For the others, the notice on request is a fix that was declined |
 | [restored-chain-skips-high-version](bugs/restored-chain-skips-high-version.md) | Holds for another network's export too. A floor in each line of new exports is still left to try |
