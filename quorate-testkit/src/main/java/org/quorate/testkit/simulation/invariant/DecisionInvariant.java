@@ -1,7 +1,9 @@
 package org.quorate.testkit.simulation.invariant;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.quorate.protocol.Ballots;
@@ -31,6 +33,11 @@ public final class DecisionInvariant implements MessageObserver {
   /** Those that stand for a stored proposal of an earlier release, which a break can overturn. */
   private final Set<Ballot> revocableBallots = new HashSet<>();
 
+  /** The COMMIT that a quorum has accepted at such a ballot. */
+  private final Map<Attempt, Decision> revocableCommits = new HashMap<>();
+
+  private final Set<Long> brokenAttemptIds = new HashSet<>();
+
   private final Predicate<ByteString> isExempt;
 
   /** Creates a check of the transactions whose receipt key fails {@code isExempt}. */
@@ -56,7 +63,7 @@ public final class DecisionInvariant implements MessageObserver {
           new Ballot(attempt, request.getBallot()),
           request.getProposal().getDecision().getCommitTimestamp(),
           sender);
-      if (Ballots.isRecovery(request.getBallot())
+      if (request.getBallot() == Ballots.FIRST_RECOVERY
           && request.getProposal().getWritesCount() > 1
           && !request.getProposal().getWrites(0).getIrrevocable()) {
         revocableBallots.add(new Ballot(attempt, request.getBallot()));
@@ -65,6 +72,11 @@ public final class DecisionInvariant implements MessageObserver {
       checkReply(message.getRegisterReply(), sender);
     } else if (message.hasRegisterCopy()) {
       checkReply(message.getRegisterCopy(), sender);
+    } else if (message.hasBreakRequest()) {
+      Register register = message.getBreakRequest().getRegister();
+      if (register.getLockBreak().getChosen() && register.getLockBreak().hasBrokenVersion()) {
+        brokenAttemptIds.add(register.getAttemptId());
+      }
     }
   }
 
@@ -74,15 +86,24 @@ public final class DecisionInvariant implements MessageObserver {
     if (register.hasChosen()) {
       checkDecision(attempt, register.getChosen(), sender);
     } else if (reply.getKind() == RegisterReply.Kind.ACCEPTED
-        && !revocableBallots.contains(new Ballot(attempt, reply.getBallot()))
         && accepts.addVote(new Ballot(attempt, reply.getBallot()), reply.getVoter())) {
-      checkDecision(attempt, register.getAccepted(), sender);
+      if (revocableBallots.contains(new Ballot(attempt, reply.getBallot()))) {
+        revocableCommits.put(attempt, register.getAccepted());
+      } else {
+        checkDecision(attempt, register.getAccepted(), sender);
+      }
     }
   }
 
   private void checkDecision(Attempt attempt, Decision decision, SimulatedHost sender) {
     if (isExempt.test(Keys.getReceiptKey(attempt.transactionId()))) {
       return;
+    }
+    Decision revocableCommit = revocableCommits.remove(attempt);
+    if (revocableCommit != null
+        && (decision.getCommitTimestamp() != 0
+            || !brokenAttemptIds.contains(attempt.attemptId()))) {
+      checkDecision(attempt, revocableCommit, sender);
     }
     commitTimestamps.checkValue(attempt, decision.getCommitTimestamp(), sender);
     if (decision.getCommitTimestamp() != 0) {

@@ -11,21 +11,27 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Principal;
 import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.BreakRequest;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.FetchReply;
+import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.ReadReply;
 import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
+import org.quorate.protocol.wire.RegisterRequest;
 import org.quorate.protocol.wire.Repair;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteUpdate;
@@ -99,6 +105,30 @@ class InvariantTest {
     MessageObserver invariant = new DecisionInvariant(key -> false);
     sendMessage(invariant, createAccept(/* voterIndex= */ 0));
     sendMessage(invariant, createAccept(/* voterIndex= */ 1));
+
+    assertViolation("two_decisions", invariant, createOutcome(/* attemptId= */ 1, 0));
+  }
+
+  @Test
+  void rejectsAbandonOfCarriedProposalWithoutBreak() {
+    MessageObserver invariant = acceptCarriedProposal(Ballots.FIRST_RECOVERY);
+
+    assertViolation("two_decisions", invariant, createOutcome(/* attemptId= */ 1, 0));
+  }
+
+  @Test
+  void permitsAbandonOfCarriedProposalAfterBreak() {
+    MessageObserver invariant = acceptCarriedProposal(Ballots.FIRST_RECOVERY);
+    sendMessage(invariant, createChosenBreak());
+
+    assertThatCode(() -> sendMessage(invariant, createOutcome(/* attemptId= */ 1, 0)))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void rejectsAbandonOfLaterRecoveryProposalAfterBreak() {
+    MessageObserver invariant = acceptCarriedProposal(Ballots.FIRST_RECOVERY + 1);
+    sendMessage(invariant, createChosenBreak());
 
     assertViolation("two_decisions", invariant, createOutcome(/* attemptId= */ 1, 0));
   }
@@ -196,6 +226,32 @@ class InvariantTest {
         Row.newBuilder().addRegisters(register).build().toByteString());
 
     assertThatCode(() -> sendMessage(invariant, accept)).doesNotThrowAnyException();
+  }
+
+  /** Returns an invariant that has seen a quorum accept a COMMIT with a revocable write. */
+  private MessageObserver acceptCarriedProposal(long ballot) {
+    MessageObserver invariant = new DecisionInvariant(key -> false);
+    Proposal.Builder proposal =
+        Proposal.newBuilder()
+            .setDecision(Decision.newBuilder().setCommitTimestamp(5))
+            .addWrites(KeyChange.newBuilder().setKey(Keys.getReceiptKey(ID)))
+            .addWrites(KeyChange.newBuilder().setKey(Keys.encodeKey("key")));
+    RegisterRequest.Builder request =
+        RegisterRequest.newBuilder().setTransactionId(ID).setAttemptId(1).setBallot(ballot);
+    sendMessage(invariant, Message.newBuilder().setRegisterRequest(request.setProposal(proposal)));
+    for (int voterIndex = 0; voterIndex < 2; voterIndex++) {
+      RegisterReply.Builder accept = createAccept(voterIndex).getRegisterReply().toBuilder();
+      sendMessage(invariant, Message.newBuilder().setRegisterReply(accept.setBallot(ballot)));
+    }
+    return invariant;
+  }
+
+  private static Message.Builder createChosenBreak() {
+    Register.Builder register =
+        Register.newBuilder()
+            .setAttemptId(1)
+            .setLockBreak(LockBreak.newBuilder().setBrokenVersion(1).setChosen(true));
+    return Message.newBuilder().setBreakRequest(BreakRequest.newBuilder().setRegister(register));
   }
 
   private void sendMessage(MessageObserver invariant, Message.Builder message) {
