@@ -80,8 +80,8 @@ An independent, model-run review read each changed test, invariant and mutation 
 | `DeadlineClockTest`, for `delayedRequestDoesNotCommitAtGatewayWithSlowerClock` | The skew was a minute. The replacement passed with any limit below 30 minutes, and the product's is 1 s | Done: a skew of 60 s |
 | `ForkedOutcomeScenarioTest` | Both tests of a refused write that a real decision shard has chosen were gone. A stored proposal [can still apply in part](bugs/fork-commits-refused-write.md) | Done: an expected failure with `CarriedProposal` |
 | `RandomRevivalTest#commitsNoBrokenAttempt...`, `RandomLockBreakTest` | No orphan has an accepted `COMMIT`. Only scripted scenarios now reach the delivery and the breaks of stored proposals | Carried proposals for the 4 orphans |
-| `DecisionInvariant` | Stricter for this release's proposals. A carried one may now be abandoned without a break, and any recovery's proposal with a revocable write is exempt | Exempt only the injected ballot, and only after a break |
-| The mutation "Accepts alone prove a commit" | `OpenAttempt.publishReply` still withholds the accepts of a carried proposal, and no mutation removes that | One for `getWritesCount() > 1` |
+| `DecisionInvariant` | Stricter for this release's proposals. A carried one may now be abandoned without a break, and any recovery's proposal with a revocable write is exempt | Done: only the injected ballot is exempt, and only after a break |
+| The mutation "Accepts alone prove a commit" | `OpenAttempt.publishReply` still withholds the accepts of a carried proposal, and no mutation removes that | Done: `mutations/carried-proposals.toml` |
 
 | Accepted | Verdict |
 |---|---|

@@ -65,3 +65,9 @@ All are from reading the code.
 - New nodes may become a shard's majority before they have pulled a very large table of revocations, and ignore members until they have.
 - Two delegated requests that read large values under locks may each hold a part of the delegate's budget. Both then wait until one falls back to a snapshot and is refused.
 - A node that lacks only the margin for a move stays eligible, and is left out of plans for 20 s. About ten of them near a shard may keep it from moving to others. Repairs need no margin.
+
+## From a test of the fixes to IDs and overload
+
+- A gateway that evicts a member's idle client probably drops its unfinished aborts. By reading.
+- In one fault run on busy cores, nothing committed for 9 s after the last restart, and little in the overload that followed.
+- `ForkedOutcomeScenarioTest#clientThatKnowsChosenRouteReportsNoCommit` gets `Refused` in place of `Unknown` with seed 3, because its locks have no quorum in time. It is not diagnosed.

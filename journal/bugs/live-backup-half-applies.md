@@ -11,8 +11,9 @@
 1. The owners of the debited key stop and are copied. They restart, the transfer commits, and the other nodes stop and are copied.
 2. The same owners stop and are copied, and stay down. A transaction that only credits the other key commits, and the other nodes stop and are copied.
 
-A record and an outcome name no other keys of their transaction, so the copies have the same rows. Run 2 is a move of stopped nodes, which loses nothing and must serve the credit. Run 1 must not.
-Storing the shards of each commit would tell the runs apart, but the operator could then only accept the same state. That was not built.
+Run 2 is a move of stopped nodes, which loses nothing and must serve the credit. Run 1 must not. An outcome names the position of its first write, and no other, so the copies differ only in some cases.
+
+**Fix to try.** Run the revival's check for lost writes at an adoption, and keep a shard closed if it finds one. Storing every shard of a commit would cover all cases.
 
 **How to avoid it.** Stop all nodes before the first copy, or use an export. For copies from different times, [a revival](../../docs/recovery.md#keeping-the-invites) with `--since` lists the commits to check.
 

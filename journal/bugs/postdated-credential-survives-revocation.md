@@ -18,6 +18,8 @@ The revoker then signs again with that cutoff, and waits until it has passed. Wi
 | A clock that is D fast | T - 1 s | T - 1 s + D | T | T + D | Revoked |
 | A right clock | T - 1 s + D | The same | T | T + D | Valid |
 
-A revocation that is always dated a minute ahead covers only D up to a minute. It must either take a minute, or end the invite that an operator issues next. Only issuing through the network would close the gap.
+A revocation that is always dated a minute ahead covers only D up to a minute. It must either take a minute, or end the invite that an operator issues next.
+
+**Fixes to try.** A revocation ends every credential of its subject that does not name it, so that dates no longer order them. Or credentials are issued through the network.
 
 **Tests.** `CredentialEndToEndTest#revocationEndsCredentialInUseFromIssuerWithFastClock`. `RevocationScenarioTest#revocationEndsUnusedCredentialFromIssuerWithFastClock` is expected to fail.

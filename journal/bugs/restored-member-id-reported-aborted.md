@@ -20,6 +20,7 @@ After an import, an administrator sees the members' earlier aborts as expired.
 
 **Left.** Between such an abort and the import, the administrator is told aborted. The network has no write of the ID then, and gets the same request as for an unused ID of its own member, which it must abort:
 promise 4 requires "committed or aborted" for that ID. A request with the member's subject would tell them apart, but an administrator has only the ID.
+Left to try: a few bits of a member's ID that hash the generation without the subject, or a subject as an option of the resolution.
 `ForeignIdScenarioTest#administratorAbortsNoMemberIdThatOriginalNetworkCreatedAfterAdoption` is expected to fail.
 
 **Tests.** `ForeignIdScenarioTest#nobodyAbortsMemberIdFromBeforeAdoption` and `abortOfUnverifiedMemberIdIsExpiredOnceImportMayHaveItsWrites`, and `RestoreTest#closedNetworkAbortsNoIdOfMember`.

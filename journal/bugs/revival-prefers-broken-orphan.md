@@ -18,7 +18,7 @@ That scans its pending rows once for each such write.
 | U's proposal | Fix |
 |---|---|
 | Is undecided in another shard | Not built: the barrier gets a first phase, in which every decision shard sends the breaks that its proposals list |
-| Is lost, or was dropped with U's outcome | None. The survivors have the same state as if the lost majority had acknowledged T's write, and T's client had been told that it has committed |
+| Is lost, or was dropped with U's outcome | The survivors have the same state as if the lost majority had acknowledged T's write. Not built: expire and list T in both cases, which also expires some reported commits |
 
 **Tests.** `LostBreakScenarioTest`: `revivalCommitsNoOrphanOfThisReleaseBesideLostRival` and `revivalKeepsRivalWhoseWriteFollowsOrphanWrite`.
 `revivalCommitsNoStoredOrphanBesideLostRival` is expected to fail, for the second row. The first row has no test.

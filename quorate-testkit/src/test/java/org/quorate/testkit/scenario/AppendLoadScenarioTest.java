@@ -46,6 +46,21 @@ class AppendLoadScenarioTest extends Scenario {
   }
 
   @Test
+  void distantAppendsCommitWithoutFeedPolls() {
+    appendBesideFeedPolls(/* pollsFeed= */ false);
+
+    appends.forEach(Scenario::assertCommitted);
+  }
+
+  @Test
+  @ExpectedToFail(value = "feed-polls-time-out-appends", withExceptions = KnownBugError.class)
+  void distantAppendsCommitBesideFeedPolls() {
+    appendBesideFeedPolls(/* pollsFeed= */ true);
+
+    KnownBugError.throwIf(appends.stream().anyMatch(call -> !call.awaitResult().isCommitted()));
+  }
+
+  @Test
   void putCommitsOnSmallLedger() {
     putBesideAppends(/* ledgerBytes= */ 200).forEach(Scenario::assertCommitted);
   }
@@ -73,6 +88,18 @@ class AppendLoadScenarioTest extends Scenario {
 
     appends.forEach(Scenario::assertCommitted);
     KnownBugError.throwIf(reads.stream().anyMatch(read -> read.awaitResult().isEmpty()));
+  }
+
+  private void appendBesideFeedPolls(boolean pollsFeed) {
+    startClients(Duration.ofMillis(420));
+    Random random = cluster.createRandom();
+    for (int index = 0; index < 360; index++) {
+      startOverlappingAppend(random);
+      if (pollsFeed && index % 2 == 0) {
+        nearClient.startChangeRead(null, "other/");
+      }
+      cluster.runFor(Duration.ofSeconds(1).dividedBy(12));
+    }
   }
 
   /** Each put has 4 s, which is four times what it needs and less than one stalled attempt. */
