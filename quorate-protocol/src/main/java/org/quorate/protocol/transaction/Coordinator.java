@@ -79,7 +79,7 @@ public final class Coordinator {
     this.watches = new WatchRegistry(context.routes().getLayout());
     this.ids = new BoundIds(context, idScope);
     this.foreignIds = new ForeignIds(idScope);
-    this.unfinishedAborts = new UnfinishedAborts(context);
+    this.unfinishedAborts = new UnfinishedAborts(context, this::checkOrigin);
   }
 
   IdScope getIdScope() {
@@ -248,10 +248,16 @@ public final class Coordinator {
         && TransactionIdTag.getTimeSource(id.uuid()) == TimeSource.NETWORK) {
       startCall(id, timeoutMillis, body, callback);
     } else {
+      unfinishedAborts.removeId(id);
       checkOrigin(
           id,
           timeoutMillis,
-          callback,
+          result -> {
+            if (result instanceof TransactionResult.Unknown) {
+              unfinishedAborts.addId(id);
+            }
+            callback.accept(result);
+          },
           remainingMillis -> commitAfterDate(id, remainingMillis, body, callback));
     }
   }

@@ -1,9 +1,17 @@
 package org.quorate.protocol.transaction;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionResult;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.commit.ReceiptAbort;
@@ -24,11 +32,31 @@ final class UnfinishedAborts {
 
   private static final int MAX_RUNNING_COUNT = 64;
 
+  /** A shard may always run this many, because one without a quorum can hold all other slots. */
+  private static final int RESERVED_COUNT_PER_SHARD = 16;
+
+  private static final long UNKNOWN_SHARD = 0;
+  private static final long ORIGIN_TIMEOUT_MILLIS = 5_000;
+
+  /** Keeps an ID that an import or an adoption has expired from being aborted. */
+  interface OriginCheck {
+    /**
+     * Runs {@code onPermitted}, or else passes an expired or unknown result to {@code callback}.
+     */
+    void checkOrigin(
+        TransactionId id,
+        long timeoutMillis,
+        Consumer<TransactionResult> callback,
+        LongConsumer onPermitted);
+  }
+
   private final PeerContext context;
   private final Map<TransactionId, Timer> timersById = new LinkedHashMap<>();
-  private int runningCount;
+  private final Multiset<Long> runningShards = HashMultiset.create();
+  private final OriginCheck originCheck;
 
-  UnfinishedAborts(PeerContext context) {
+  UnfinishedAborts(PeerContext context, OriginCheck originCheck) {
+    this.originCheck = originCheck;
     this.context = context;
   }
 
@@ -52,11 +80,13 @@ final class UnfinishedAborts {
   }
 
   private void startAbort(TransactionId id) {
-    if (runningCount == MAX_RUNNING_COUNT) {
+    long shard = findShard(id);
+    if (runningShards.size() >= MAX_RUNNING_COUNT
+        && runningShards.count(shard) >= RESERVED_COUNT_PER_SHARD) {
       scheduleAbort(id, context.drawDelayMillis(RETRY_MILLIS));
       return;
     }
-    runningCount++;
+    runningShards.add(shard);
     timersById.put(id, Timer.NONE);
     context
         .resolver()
@@ -65,19 +95,37 @@ final class UnfinishedAborts {
             CONNECT_TIMEOUT_MILLIS,
             isConnected -> {
               if (isConnected && isRunning(id)) {
-                ReceiptAbort.abortSilentId(
-                    context,
+                originCheck.checkOrigin(
                     id,
-                    new RecoveryDelay(context).getMillis(),
-                    isSettled -> finishAbort(id, isSettled));
+                    ORIGIN_TIMEOUT_MILLIS,
+                    result -> finishAbort(id, shard, result instanceof TransactionResult.Expired),
+                    remainingMillis -> runAttempt(id, shard));
               } else {
-                finishAbort(id, /* isSettled= */ false);
+                finishAbort(id, shard, /* isSettled= */ false);
               }
             });
   }
 
-  private void finishAbort(TransactionId id, boolean isSettled) {
-    runningCount--;
+  private void runAttempt(TransactionId id, long shard) {
+    if (isRunning(id)) {
+      ReceiptAbort.abortSilentId(
+          context,
+          id,
+          new RecoveryDelay(context).getMillis(),
+          isSettled -> finishAbort(id, shard, isSettled));
+    } else {
+      finishAbort(id, shard, /* isSettled= */ false);
+    }
+  }
+
+  private long findShard(TransactionId id) {
+    ByteString receiptKey = Keys.getReceiptKey(ByteString.copyFrom(id.toByteArray()));
+    ShardRoute route = context.routes().findRoute(Keys.computePosition(receiptKey));
+    return route == null ? UNKNOWN_SHARD : route.getShard();
+  }
+
+  private void finishAbort(TransactionId id, long shard, boolean isSettled) {
+    runningShards.remove(shard);
     if (isSettled) {
       removeId(id);
     } else if (isRunning(id)) {
