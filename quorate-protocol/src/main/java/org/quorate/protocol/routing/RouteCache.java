@@ -338,10 +338,12 @@ public final class RouteCache {
     silenceMillisByShard.merge(shard, Range.singleton(nowMillis), Range::span);
   }
 
-  /** Returns whether a call has found the shard of {@code key} silent since its last quorum. */
-  public boolean hasSilence(ByteString key) {
+  /** Returns the shard of {@code key} if a call has found it silent since its last quorum. */
+  public @Nullable Long findSilentShard(ByteString key) {
     ShardRoute route = silenceMillisByShard.isEmpty() ? null : findRoute(computePosition(key));
-    return route != null && silenceMillisByShard.containsKey(route.getShard());
+    return route != null && silenceMillisByShard.containsKey(route.getShard())
+        ? route.getShard()
+        : null;
   }
 
   /** Returns whether one call or successive ones have found {@code shard} silent for too long. */

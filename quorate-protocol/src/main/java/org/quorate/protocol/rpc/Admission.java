@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -121,9 +120,7 @@ public final class Admission {
     step = next;
     if (state == State.NEW) {
       state = State.QUEUED;
-      if (Iterables.any(keys, context.routes()::hasSilence)) {
-        window = context.requester().getSilentShardCalls();
-      }
+      window = selectWindow();
       windowEntry = window.submitCall(getWeight(), this::enterWindow);
       if (state == State.QUEUED) {
         windowTimer = context.schedule(maxWaitMillis, this::refuseCall);
@@ -183,6 +180,22 @@ public final class Admission {
     }
     state = State.RANKED;
     rejection = limit;
+  }
+
+  /** Only a reply ends a silence, so one call of each silent shard waits for no other shard's. */
+  private CallWindow selectWindow() {
+    CallWindow selected = context.requester().getCalls();
+    for (ByteString key : keys) {
+      Long silentShard = context.routes().findSilentShard(key);
+      if (silentShard != null) {
+        CallWindow probeWindow = context.requester().getProbeWindow(silentShard);
+        if (probeWindow.isIdle()) {
+          return probeWindow;
+        }
+        selected = context.requester().getSilentShardCalls();
+      }
+    }
+    return selected;
   }
 
   private void enterWindow(Timer entry) {

@@ -57,6 +57,10 @@ final class CallWindow {
     }
   }
 
+  boolean isIdle() {
+    return runningWeight == 0 && waitingEntries.isEmpty();
+  }
+
   private boolean hasRoom(Entry entry) {
     return runningWeight == 0 || runningWeight + entry.weight <= limit;
   }

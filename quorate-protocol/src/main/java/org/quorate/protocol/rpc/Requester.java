@@ -33,6 +33,8 @@ public final class Requester {
   private final RetryPolicy policy;
   private final ShardLatencies shardLatencies = new ShardLatencies();
   private final Map<Long, Long> lookupTimesByShard = new BoundedMap<>(MAX_SILENT_SHARD_COUNT);
+  private final Map<Long, CallWindow> probeWindowsByShard =
+      new BoundedMap<>(MAX_SILENT_SHARD_COUNT);
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
 
   /** Creates a requester with no request outstanding. */
@@ -60,6 +62,14 @@ public final class Requester {
   /** Returns the window of the calls that need a shard whose majority does not reply. */
   CallWindow getSilentShardCalls() {
     return silentShardCalls;
+  }
+
+  /** Returns the window of the one call that tests whether {@code shard} is still silent. */
+  CallWindow getProbeWindow(long shard) {
+    return probeWindowsByShard.computeIfAbsent(
+        shard,
+        unused ->
+            new CallWindow(environment.scheduler(), /* minLimit= */ 1, /* initialLimit= */ 1));
   }
 
   CallWindow getUploads() {

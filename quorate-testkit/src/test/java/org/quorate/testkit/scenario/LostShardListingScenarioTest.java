@@ -49,6 +49,37 @@ class LostShardListingScenarioTest extends ShardedScenario {
     listings.forEach(listing -> assertThat(listing.awaitResult()).isPresent());
   }
 
+  /** Only a quorum's reply ends a shard's silence, so one of its calls must be sent. */
+  @Test
+  void servesShardAfterItsOwnSilenceWhileListingsArrive() {
+    startListings();
+    PageRequest healthyPage = createPageRequest(keyOwners);
+    retryListings(10);
+    assertThat(client.startPageRead(healthyPage).awaitResult()).as("first page").isPresent();
+    keyOwners.forEach(SimulatedNode::pause);
+    PendingResult<Optional<RecordPage>> unansweredPage = client.startPageRead(healthyPage);
+    while (!unansweredPage.isDone()) {
+      submitListingsAtFixedRate(1);
+    }
+    keyOwners.forEach(SimulatedNode::resume);
+    submitListingsAtFixedRate(10);
+
+    for (int sampleIndex = 0; sampleIndex < 5; sampleIndex++) {
+      PendingResult<Optional<RecordPage>> page = client.startPageRead(healthyPage);
+      submitListingsAtFixedRate(2);
+
+      assertThat(page.isDone()).as("page %s has ended", sampleIndex).isTrue();
+      assertThat(page.awaitResult()).isPresent();
+    }
+  }
+
+  private void submitListingsAtFixedRate(int seconds) {
+    for (int elapsedMillis = 0; elapsedMillis < seconds * 1_000; elapsedMillis += 50) {
+      listings.add(client.startPageRead(lostPage));
+      cluster.runFor(Duration.ofMillis(50));
+    }
+  }
+
   private void startListings() {
     startShardedCluster(createSettings());
     client = addClient();
