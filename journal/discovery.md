@@ -97,7 +97,8 @@ backoff of the cheap exchange, from 250 ms after each change, removed the case.
   whole would have no overlay, and no route lookups, until the eligibility time had passed.
 - **A probe goes only to the IP address that the request came from**, at the advertised port, so a
   wrong `--advertise` sends no probe to an unrelated host. The cost: a node whose outbound address
-  always differs from its advertised one never becomes eligible. Its warning names both.
+  always differs from its advertised one never became eligible, so an advertised address is
+  [now probed too](bugs/advertised-address-never-owns.md).
 - **The first clock samples are held** until two peers have answered, one agrees with the local
   clock, or 3 s have passed. The median of two samples cannot exclude a wrong one, and the network
   clock forgets its samples when the wall clock jumps.

@@ -1,11 +1,17 @@
 # A node that sends from another address than it advertises owns nothing
 
-**Open.** Found by an independent, model-run test.
+**Found by** an independent, model-run test.
 
 **How it showed.** Two of three nodes receive at a forwarded address, and send from a second one. A client reaches both, but the shard has one owner after 90 s.
 
-**Cause.** By reading: `ProbeService` probes only a target on the sender's own IP address, so that a mistaken advertised address directs no datagrams at an unrelated host. The node therefore never counts as reachable. The control, in which each router uses one address, passes.
+**Cause.** `ProbeService` probed only a target on the sender's own IP address, so that a mistaken advertised address directed no datagrams at an unrelated host. The node therefore never counted as reachable.
 
-**Fix to try.** Probe another address too, at a low rate and with no more bytes than the request has. That gives up `EligibilityTest#sendsNoProbeToAnotherHostThanTheRequester`: a peer gets the same request from a node with a mistaken address.
+**Fix.** A request says whether the operator has given its address, and peers then probe it on any host. They still send nothing to a guessed or former address,
+to a loopback address, or to a private one for a node that sends from a public one. The same three nodes then had 3 owners.
 
-**Test.** `EligibilityTest#reachesNodeThatSendsFromAnotherAddressThanItAdvertises`, an expected failure.
+**Cost.** A mistaken `--advertise` makes peers send small encrypted datagrams to that address: at most 12 in the first 100 s, and then about one a minute. A peer gets the same request for a right address and a wrong one.
+
+**Rejected by reading.** The node could first confirm the address with a probe of its own. That needs a router with hairpinning, which the failing setup lacks.
+
+**Tests.** In `EligibilityTest`, `reachesNodeThatSendsFromAnotherAddressThanItAdvertises`. `sendsFewProbesToMistakenAdvertisedAddress` and `sendsNoProbeToAddressThatIsGuessedOrLocal`
+replace the test that forbade every probe of another host. `mutations/advertised-addresses.toml` breaks each rule.

@@ -59,9 +59,11 @@ final class ProbeService {
           "reachability target %s is not the sender %s",
           target,
           sender);
-      // A mistaken advertised address must not direct datagrams at an unrelated host. Containers
+      // A guessed or former address must not direct datagrams at an unrelated host. Containers
       // on this node's own host send from their bridge's address.
-      if (!isSameHost(target, sender) && !isSameHost(target, self)) {
+      if (!isSameHost(target, sender)
+          && !isSameHost(target, self)
+          && !(request.getIsAdvertised() && isRoutable(target, sender))) {
         return;
       }
       Peer relay =
@@ -136,6 +138,12 @@ final class ProbeService {
       probeCount = 0;
     }
     return ++probeCount <= MAX_PROBES_PER_SECOND;
+  }
+
+  /** Returns whether the address of {@code target} can name the host of {@code sender}. */
+  private static boolean isRoutable(Peer target, Peer sender) {
+    return !target.address().getAddress().isLoopbackAddress()
+        && !Reachability.isMoreLocal(target.address(), sender.address());
   }
 
   private static boolean isSameHost(Peer firstPeer, Peer secondPeer) {

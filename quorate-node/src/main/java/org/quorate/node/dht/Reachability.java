@@ -239,6 +239,7 @@ final class Reachability {
             ReachabilityRequest.newBuilder()
                 .setTarget(candidate.encode())
                 .setToken(token)
+                .setIsAdvertised(!policy.learnsAddress())
                 .setMachineId(
                     table.getOwnMachineId() == table.getOwnPosition()
                         ? 0
@@ -306,7 +307,7 @@ final class Reachability {
     return address.getAddress() instanceof Inet4Address;
   }
 
-  private static boolean isMoreLocal(InetSocketAddress first, InetSocketAddress second) {
+  static boolean isMoreLocal(InetSocketAddress first, InetSocketAddress second) {
     return Peer.isPrivateAddress(first.getAddress()) && !Peer.isPrivateAddress(second.getAddress());
   }
 }

@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReachabilityRequest;
-import org.quorate.testing.KnownBugError;
 
 @Tag("slow")
 class EligibilityTest {
@@ -69,16 +69,19 @@ class EligibilityTest {
   }
 
   @Test
-  void sendsNoProbeToAnotherHostThanTheRequester() {
+  void sendsFewProbesToMistakenAdvertisedAddress() {
     FakeNode founder = overlay.startNetwork(3, 1_000);
     overlay.runFor(10_000);
-    overlay.liveNodes.forEach(peer -> peer.probeCount = 0);
     FakeNode node = overlay.createNode();
     node.address = overlay.createAddress();
     overlay.startNode(node, founder);
-    overlay.runFor(30_000);
+    overlay.runFor(100_000);
+    assertThat(countProbesTo(node.peer.address())).isBetween(1L, 12L);
+    long firstProbeCount = countProbesTo(node.peer.address());
+    overlay.runFor(600_000);
 
-    assertThat(overlay.liveNodes).allMatch(peer -> peer.probeCount == 0);
+    assertThat(countProbesTo(node.peer.address()) - firstProbeCount).isLessThanOrEqualTo(11);
+    assertThat(node.getDht().getSelf().getEligible()).isFalse();
     assertThat(node.getDht().getWarnings())
         .singleElement()
         .asString()
@@ -88,8 +91,24 @@ class EligibilityTest {
             new Peer(node.peer.publicKey(), node.address).formatAddress());
   }
 
+  @ParameterizedTest
+  @CsvSource({"198.51.100.2, true", "192.168.1.2, false", "127.0.0.1, false"})
+  void sendsNoProbeToAddressThatIsGuessedOrLocal(String host, boolean learnsAddress) {
+    FakeNode founder = overlay.startNetwork(3, 1_000);
+    Peer configured =
+        new Peer(overlay.createNode().peer.publicKey(), new InetSocketAddress(host, 7_400));
+    FakeNode node = new FakeNode(overlay, configured);
+    node.address = new InetSocketAddress("198.51.100.1", 7_400);
+    overlay.startNode(node, founder);
+    node.getDht().setAddressPolicy(new AddressPolicy(configured, learnsAddress, 0));
+
+    overlay.runFor(100_000);
+
+    assertThat(node.getDht().countRoutingEntries()).isEqualTo(3);
+    assertThat(countProbesTo(configured.address())).isZero();
+  }
+
   @Test
-  @ExpectedToFail(value = "advertised-address-never-owns", withExceptions = KnownBugError.class)
   void reachesNodeThatSendsFromAnotherAddressThanItAdvertises() {
     FakeNode founder = overlay.startNetwork(3, 1_000);
     FakeNode node = overlay.createNode();
@@ -100,7 +119,7 @@ class EligibilityTest {
     overlay.runFor(300_000);
 
     assertThat(node.getDht().countRoutingEntries()).isEqualTo(3);
-    KnownBugError.throwIf(!node.getDht().getSelf().getEligible());
+    assertThat(node.getDht().getSelf().getEligible()).isTrue();
   }
 
   @Test
@@ -151,7 +170,14 @@ class EligibilityTest {
             .setReachabilityRequest(ReachabilityRequest.newBuilder().setTarget(published.encode()))
             .build());
 
-    assertThat(founder.probeCount).isOne();
+    assertThat(founder.probedAddresses).containsExactly(published.address());
+  }
+
+  private long countProbesTo(InetSocketAddress address) {
+    return overlay.liveNodes.stream()
+        .flatMap(node -> node.probedAddresses.stream())
+        .filter(address::equals)
+        .count();
   }
 
   private List<Peer> listReportedPeers() {

@@ -50,7 +50,7 @@ final class FakeNode implements Scheduler, Network, Storage {
   boolean behindNat;
   long clockErrorMillis;
   int writeCount;
-  int probeCount;
+  final List<InetSocketAddress> probedAddresses = new ArrayList<>();
 
   private final FakeOverlay overlay;
   private final NetworkClock clock;
@@ -139,7 +139,7 @@ final class FakeNode implements Scheduler, Network, Storage {
 
   @Override
   public void sendFromFreshPort(Peer target, Message message) {
-    probeCount++;
+    probedAddresses.add(target.address());
     overlay.sendMessage(this, target, message, 0, /* freshPort= */ true);
   }
 
