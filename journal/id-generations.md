@@ -12,7 +12,7 @@ The owners check a member's tag against the sender, so the first design left mem
 
 | Option | Verdict |
 |---|---|
-| A tag for the subject, and a second one for the generation | Rejected. 16 more bits leave 14 random ones for two IDs of one member, millisecond and shard at full scale. |
+| A tag for the subject, and a second one for the generation | Rejected for this purpose. 16 more bits leave 14 random ones for two IDs of one member, millisecond and shard at full scale. They were [added later](bugs/restored-member-id-reported-aborted.md), with a check for duplicates. |
 | Let members read every member's receipt in an adopted generation | Rejected. A read of another's receipt has no fingerprint, so a different request under an old ID would be reported as committed. |
 | The invite lists its last 4 adopted generations, and 0 is always implied | Chosen. A member may read, but not lock, its IDs of those generations. An older ID is expired. |
 

@@ -18,9 +18,17 @@ The first attempt stopped only the administrator. Its abandoned attempt started 
 **Cost.** A member's ID from between the start of the adopted nodes and the resumption is expired too. Until the import, an administrator's resolution of a member's ID from after the export is unknown.
 After an import, an administrator sees the members' earlier aborts as expired.
 
-**Left.** Between such an abort and the import, the administrator is told aborted. The network has no write of the ID then, and gets the same request as for an unused ID of its own member, which it must abort:
-promise 4 requires "committed or aborted" for that ID. A request with the member's subject would tell them apart, but an administrator has only the ID.
-Left to try: a few bits of a member's ID that hash the generation without the subject, or a subject as an option of the resolution.
-`ForeignIdScenarioTest#administratorAbortsNoMemberIdThatOriginalNetworkCreatedAfterAdoption` is expected to fail.
+**The remaining case** was an ID that the original had created after the adoption: until the import, an administrator was told aborted. In an adopted generation a member's ID now has 16 bits that
+hash the generation without the subject (`GenerationMark`), and an administrator reports the abort of a later ID without them as expired. Owners do not check the mark, so stored IDs still commit.
 
-**Tests.** `ForeignIdScenarioTest#nobodyAbortsMemberIdFromBeforeAdoption` and `abortOfUnverifiedMemberIdIsExpiredOnceImportMayHaveItsWrites`, and `RestoreTest#closedNetworkAbortsNoIdOfMember`.
+| Option | Verdict |
+|---|---|
+| Report every member's abort to an administrator as expired | Rejected. It breaks promise 4 for every unused ID of an adopted network. |
+| Take the bits from the tag | Rejected. A member could use 1 in 65,536 of the others' IDs. |
+| The subject as an option of the resolution | Rejected. The default would still answer wrongly. |
+
+That leaves 26 random bits for each member and millisecond, so a client checks a new ID against its latest 1,024. An administrator sees the aborted IDs that an earlier release has created in an adopted generation as expired.
+
+**Limits.** One in 65,536 such IDs has the mark by chance. Generation 0 has no mark, because its stored IDs have none. A second adoption keeps an abort from before it as the stored outcome.
+
+**Tests.** `ForeignIdScenarioTest#nobodyAbortsMemberIdFromBeforeAdoption`, `administratorAbortsNoMemberIdThatOriginalNetworkCreatedAfterAdoption` and `abortOfUnverifiedMemberIdIsExpiredOnceImportMayHaveItsWrites`, and `RestoreTest#closedNetworkAbortsNoIdOfMember`.

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.Principal;
 
 /**
@@ -49,9 +50,15 @@ public final class TransactionIdTag {
   private final int version;
   private final long tagMask;
   private final HashFunction hashFunction;
+  private final @Nullable GenerationMark mark;
 
   private TransactionIdTag(String scope, boolean isMember) {
+    this(scope, isMember, /* mark= */ null);
+  }
+
+  private TransactionIdTag(String scope, boolean isMember, @Nullable GenerationMark mark) {
     this.scope = scope;
+    this.mark = mark;
     scopeHash = Hashing.sha256().hashString(scope, UTF_8).asLong();
     version = isMember ? MEMBER_VERSION : 7;
     tagMask = isMember ? 0xffff_ffffL : 0xff_ffffL;
@@ -75,6 +82,21 @@ public final class TransactionIdTag {
         : this;
   }
 
+  /**
+   * Returns this tag, whose new UUIDs have the {@link GenerationMark} of {@code idScope} if they
+   * are a member's and that generation is adopted. It still matches the UUIDs without the mark.
+   */
+  public TransactionIdTag withGenerationMark(IdScope idScope) {
+    return version == MEMBER_VERSION && idScope.isAdopted()
+        ? new TransactionIdTag(scope, /* isMember= */ true, new GenerationMark(idScope))
+        : this;
+  }
+
+  /** Returns whether a {@link GenerationMark} leaves only 26 random bits in a new UUID. */
+  public boolean hasGenerationMark() {
+    return mark != null;
+  }
+
   /** Returns a random UUID with this tag and the time {@code epochMillis}. */
   public UUID drawUuid(long epochMillis, Random random) {
     return drawUuid(epochMillis, TimeSource.NETWORK, random);
@@ -88,7 +110,8 @@ public final class TransactionIdTag {
             ? Math.min(bits & TIME_SOURCE_MASK, source.field)
             : source.field;
     long high = epochMillis << 16 | (long) version << 12 | field;
-    return applyTag(high, bits >>> 2 | Long.MIN_VALUE);
+    long low = bits >>> 2 | Long.MIN_VALUE;
+    return applyTag(high, mark == null ? low : mark.applyMark(high, low));
   }
 
   /** Returns which clock has dated {@code uuid}, which has a tag. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.rpc.PeerContext;
@@ -18,12 +19,15 @@ import org.quorate.protocol.rpc.PeerContext;
  */
 final class BoundIds {
   private static final int MAX_OPEN_ID_COUNT = 65_536;
+  private static final int MAX_RECENT_MARKED_ID_COUNT = 1_024;
   private static final long MIN_OPEN_MILLIS = 3_600_000;
 
   private final PeerContext context;
   private final TransactionIdTag boundTag;
   private final TransactionIdTag portableTag;
   private final List<TransactionIdTag> earlierTags;
+  private final Map<TransactionId, Boolean> recentMarkedIds =
+      new BoundedMap<>(MAX_RECENT_MARKED_ID_COUNT);
 
   /** Oldest first. The value tells whether the ID is still unused. */
   private final Map<TransactionId, Boolean> openIds = new LinkedHashMap<>();
@@ -31,8 +35,14 @@ final class BoundIds {
   BoundIds(PeerContext context, IdScope scope) {
     this.context = context;
     Principal principal = context.environment().network().getLocalPrincipal();
-    boundTag = TransactionIdTag.createBoundTag(scope.getName()).restrictTo(principal);
-    portableTag = TransactionIdTag.createPortableTag(scope.getName()).restrictTo(principal);
+    boundTag =
+        TransactionIdTag.createBoundTag(scope.getName())
+            .restrictTo(principal)
+            .withGenerationMark(scope);
+    portableTag =
+        TransactionIdTag.createPortableTag(scope.getName())
+            .restrictTo(principal)
+            .withGenerationMark(scope);
     earlierTags = scope.createEarlierTags(principal);
   }
 
@@ -45,13 +55,22 @@ final class BoundIds {
       }
       closeId(oldest);
     }
-    TransactionId id = TransactionIds.drawId(context, boundTag, keys);
+    TransactionId id = drawDistinctId(boundTag, keys);
     openId(id);
     return id;
   }
 
   TransactionId createPortableId(Collection<String> keys) {
-    return TransactionIds.drawId(context, portableTag, keys);
+    return drawDistinctId(portableTag, keys);
+  }
+
+  /** The random bits of a marked ID are too few for a batch of IDs in one millisecond. */
+  private TransactionId drawDistinctId(TransactionIdTag tag, Collection<String> keys) {
+    TransactionId id = TransactionIds.drawId(context, tag, keys);
+    while (tag.hasGenerationMark() && recentMarkedIds.put(id, true) != null) {
+      id = TransactionIds.drawId(context, tag, keys);
+    }
+    return id;
   }
 
   TransactionId createDelegateId(TransactionId memberId) {

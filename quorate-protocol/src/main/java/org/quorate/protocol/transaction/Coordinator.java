@@ -30,6 +30,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.GenerationMark;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.PageRequest;
@@ -480,9 +481,14 @@ public final class Coordinator {
       return false;
     }
     // The owners let nobody abort an ID from before the adoption, so its receipt is older.
-    return ids.hasEarlierTag(id)
-        ? id.getCreationMillis() >= Branches.getAdoptionMillis(route.wire())
-        : id.getCreationMillis() < route.wire().getImportWatermarkMillis();
+    boolean followsAdoption = id.getCreationMillis() >= Branches.getAdoptionMillis(route.wire());
+    if (ids.hasEarlierTag(id)) {
+      return followsAdoption;
+    }
+    return id.getCreationMillis() < route.wire().getImportWatermarkMillis()
+        || (followsAdoption
+            && idScope.isAdopted()
+            && !new GenerationMark(idScope).matchesUuid(id.uuid()));
   }
 
   /** The owners have no watermark that expires such an ID until their network is that old. */

@@ -200,7 +200,8 @@ final class JavaClients implements AutoCloseable {
   static TransactionId createId(Invite invite, Random random) {
     TransactionIdTag tag =
         TransactionIdTag.createPortableTag(IdScope.fromInvite(invite).getName())
-            .restrictTo(invite.getPrincipal());
+            .restrictTo(invite.getPrincipal())
+            .withGenerationMark(IdScope.fromInvite(invite));
     return new TransactionId(tag.drawUuid(System.currentTimeMillis(), random));
   }
 

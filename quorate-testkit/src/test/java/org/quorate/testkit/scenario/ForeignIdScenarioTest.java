@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.Principal;
 import org.quorate.api.RefusalReason;
@@ -24,7 +23,6 @@ import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.transaction.ImportPreparation;
 import org.quorate.protocol.transaction.ImportReadiness;
 import org.quorate.protocol.wire.Record;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -260,7 +258,7 @@ final class ForeignIdScenarioTest extends ShardedScenario {
             TransactionIdTag.createPortableTag(isAdopted ? "" : "other")
                 .restrictTo(principal)
                 .drawUuid(addClient().createTransactionId().getCreationMillis(), random));
-    assertThat(resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
+    assertThat(resolveOutcome(id)).isEqualTo(isAdopted ? Outcome.EXPIRED : Outcome.ABORTED);
     runSeconds(1);
 
     assertThat(startImport(addClient()).awaitResult()).isEqualTo(ImportReadiness.READY);
@@ -273,11 +271,7 @@ final class ForeignIdScenarioTest extends ShardedScenario {
     }
   }
 
-  /** The owners get the same request for an unused ID of a member of this generation. */
   @Test
-  @ExpectedToFail(
-      value = "restored-member-id-reported-aborted",
-      withExceptions = KnownBugError.class)
   void administratorAbortsNoMemberIdThatOriginalNetworkCreatedAfterAdoption() {
     startCluster(3, createSettings().withoutInvariantChecks());
     adoptNetwork(new IdScope("", 8, List.of()));
@@ -287,10 +281,26 @@ final class ForeignIdScenarioTest extends ShardedScenario {
                 .restrictTo(ImportExpiryScenarioTest.createPrincipal("read,write:"))
                 .drawUuid(addClient().createTransactionId().getCreationMillis(), random));
 
-    Outcome outcome = resolveOutcome(id);
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    assertThat(addClient().startPeekOutcome(id).awaitResult()).isEqualTo(Outcome.EXPIRED);
+    assertThat(startCommit(addClient(), id, APPEND).awaitResult())
+        .isEqualTo(new TransactionResult.Expired(id));
+  }
 
-    KnownBugError.throwIf(outcome == Outcome.ABORTED);
-    assertThat(outcome).isEqualTo(Outcome.EXPIRED);
+  /** Without a check, these batches of IDs with 26 random bits have 7 equal pairs on average. */
+  @Test
+  void memberOfAdoptedGenerationCreatesDistinctIdsInOneMillisecond() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    adoptNetwork(new IdScope("", 8, List.of()));
+    SimulatedClient member =
+        cluster.addClient(ImportExpiryScenarioTest.createPrincipal("read,write:"));
+    assertCommitted(startCommit(member, APPEND));
+
+    for (int batch = 0; batch < 1_000; batch++) {
+      assertThat(Stream.generate(member::createPortableTransactionId).limit(1_000).toList())
+          .doesNotHaveDuplicates();
+      cluster.runFor(Duration.ofMillis(2));
+    }
   }
 
   /** The client has the tags of generation 0, so only the owners can stop its IDs. */
