@@ -18,7 +18,13 @@ An answer reports the clock at its end, or a slow one would shorten the next tim
 clock to within 1 s of the network time, for the header and for the check (`DeadlineClockTest`). Two gateways then differ by 2 s and the error of their samples.
 An offset for each URL was rejected, because a load balancer hides several gateways behind one. The network time alone would be less exact than a correct wall clock.
 
-**Left.** A gateway cannot date a request without `deadline_ms`. One that a proxy has held for a minute has the same bytes as a retry that is sent a minute later,
-which must commit. The supplied clients always send a deadline. `GatewayFaultTest#delayedRequestWithoutDeadlineDoesNotCommit` is expected to fail.
+**No deadline.** A `PUT` that a proxy has held for a minute has the same bytes as one that is sent a minute later. Both may be refused, and the ID dates them, since it precedes its request.
+Without `deadline_ms`, a gateway therefore only resolves an ID that is over 25 s old (`RequestWithoutDeadlineTest`, `GatewayFaultTest#delayedRequestWithoutDeadlineDoesNotCommit`).
+A program that keeps an unused ID for longer gets 409 `aborted`, and needs a new ID or a deadline. A required `deadline_ms` would have broken every such program.
+
+**Left.** `POST /v1/transactions` has no ID, and so no date. An ID from a UUID library with a fast clock also stays usable for longer, by that clock's error.
+The gateway sees the same bytes for a delayed `POST` and a new one, so it can only refuse all of them. That was built, as a required `deadline_ms`: the recorded requests of
+release 0.3.0 then fail (`RecordedExchangesTest`), as would every program that uses the endpoint. Such a caller has no ID whose outcome the commit could contradict, and the supplied clients never use it.
+`GatewayFaultTest#delayedRequestWithoutIdDoesNotCommit` is expected to fail.
 
 **Failed attempt.** The first fix missed a `PUT` after a locked read, which kept that read's timeout and committed 2 s late in a second model-run test. The `PUT` now shortens it.

@@ -248,7 +248,8 @@ async function readFailure<T>(
   }
   throw new GatewayError(
     response.status,
-    json.error ?? "http",
+    // Only this gateway's options refuse the host, so the error is transient.
+    json.host === undefined ? (json.error ?? "http") : "host_not_allowed",
     json.message ?? `HTTP status ${response.status}`,
     json.id,
   );

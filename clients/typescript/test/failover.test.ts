@@ -49,6 +49,32 @@ for (const body of [
   });
 }
 
+test("watches and reads at the next gateway if the first one refuses the host", async () => {
+  const options = {
+    url: ["http://127.0.0.1:1", "http://127.0.0.1:2"],
+    fetch: async (url: unknown) => {
+      const { port, pathname } = new URL(String(url));
+      if (port === "1") {
+        return Response.json({ error: "forbidden", message: "no", host: "a" }, { status: 403 });
+      }
+      const json = JSON.stringify(SNAPSHOT);
+      return new Response(pathname.endsWith("/watch") ? `data: ${json}\n\n` : json);
+    },
+  };
+  const watch = new QuorateClient(options).watch(["drill"]);
+
+  const snapshots = [
+    (await watch.next()).value,
+    await new QuorateClient(options).getSnapshot(["drill"]),
+  ];
+  await watch.return();
+
+  assert.deepEqual(
+    snapshots.map((snapshot) => snapshot?.get("drill")?.value),
+    ["free", "free"],
+  );
+});
+
 test("stays on the next gateway after several watches have left the first one", async () => {
   const ports: string[] = [];
   const client = new QuorateClient({

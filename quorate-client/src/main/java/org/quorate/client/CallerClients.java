@@ -148,11 +148,27 @@ public final class CallerClients implements AutoCloseable {
       @Nullable TransactionRequest request,
       boolean isFromFunction,
       TimingRecorder timings) {
+    return runBody(client, id, new RequestBody(request, isFromFunction, callTag, timings));
+  }
+
+  /** Like {@link #commitExecution}, but only reports an earlier commit, or else aborts the ID. */
+  public static TransactionResult resolveRequest(
+      QuorateClient client,
+      TransactionId id,
+      int callTag,
+      TransactionRequest request,
+      boolean isFromFunction,
+      TimingRecorder timings) {
+    RequestBody body = new RequestBody(request, isFromFunction, callTag, timings);
+    body.markResolution();
+    return runBody(client, id, body).result();
+  }
+
+  private static ExecutionResult runBody(QuorateClient client, TransactionId id, RequestBody body) {
     UdpTransport transport = client.getTransport();
     CallDeadline deadline = new CallDeadline(client.getTimeoutMillis());
     transport.checkRecordAccess();
     transport.checkOwnId(id, deadline.getRemainingMillis());
-    RequestBody body = new RequestBody(request, isFromFunction, callTag, timings);
     TransactionResult result =
         ClientConnection.waitForResult(
             transport.startCommit(id, body, deadline.getRemainingMillis()));

@@ -16,6 +16,7 @@ final class RequestBody implements TransactionBody {
   private final int callTag;
   private final TimingRecorder timings;
   private final CommitGate gate = new CommitGate();
+  private boolean isResolution;
   private boolean isIdReused;
   private boolean isOwnCommit;
   private @Nullable String staleKey;
@@ -35,6 +36,11 @@ final class RequestBody implements TransactionBody {
     this.timings = timings;
   }
 
+  /** Makes the call abort an ID that has not committed, in place of sending the request. */
+  void markResolution() {
+    isResolution = true;
+  }
+
   CommitGate getGate() {
     return gate;
   }
@@ -46,7 +52,7 @@ final class RequestBody implements TransactionBody {
 
   @Override
   public void execute(TransactionContext context) {
-    if (request == null) {
+    if (request == null || isResolution) {
       context.cancel();
     } else if (gate.tryPass()) {
       context.commit(request);

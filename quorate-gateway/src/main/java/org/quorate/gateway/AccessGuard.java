@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
@@ -136,7 +137,8 @@ final class AccessGuard {
       throw new HttpError(
           Code.FORBIDDEN,
           "host \"%s\" is not allowed; the gateway's --allow-host option permits a name"
-              .formatted(name));
+              .formatted(name),
+          Map.of("host", name));
     }
   }
 

@@ -20,14 +20,17 @@ import org.quorate.api.ChangePage;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.RecordPage;
+import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.CallDeadline;
 import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.RemoteFunctions;
 import org.quorate.client.TimingRecorder;
+import org.quorate.client.UnavailableException;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.http.HttpError.Code;
@@ -50,6 +53,9 @@ final class ApiEndpoints {
   private static final String HOLD = "hold_ms";
   private static final String LOCK_HOLDER = "lock_holder";
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
+
+  /** The 30 s in which an unknown result settles, less a margin for clocks and for the commit. */
+  private static final long MAX_UNDATED_REQUEST_AGE_MILLIS = 25_000;
 
   private final SnapshotReader snapshots;
   private final RemoteFunctions functions = new RemoteFunctions();
@@ -207,7 +213,47 @@ final class ApiEndpoints {
     TransactionRequest request = readTransaction(exchange);
     checkLockHolder(exchange);
     QuorateClient timedClient = applyDeadline(exchange, applyTimeout(exchange, client));
-    commitRequest(exchange, timedClient, id, request, new TimingRecorder());
+    CallDeadline deadline = new CallDeadline(timedClient.getTimeout().toMillis());
+    boolean mayCommit = exchange.findParameter(DEADLINE) != null || isRecent(timedClient, id);
+    QuorateClient remainingClient =
+        client.withTimeout(Duration.ofMillis(Math.max(deadline.getRemainingMillis(), 1)));
+    if (mayCommit) {
+      commitRequest(exchange, remainingClient, id, request, new TimingRecorder());
+    } else {
+      resolveRequest(exchange, remainingClient, id, request);
+    }
+  }
+
+  /**
+   * Without a deadline, only the date of {@code id} bounds the time since the request was sent.
+   * Returns false if no node tells the time.
+   */
+  private static boolean isRecent(QuorateClient client, TransactionId id) {
+    try {
+      return DeadlineClock.readMillis(client) - id.getCreationMillis()
+          <= MAX_UNDATED_REQUEST_AGE_MILLIS;
+    } catch (UnavailableException exception) {
+      return false;
+    }
+  }
+
+  private void resolveRequest(
+      Exchange exchange, QuorateClient client, TransactionId id, TransactionRequest request)
+      throws IOException {
+    TimingRecorder timings = new TimingRecorder();
+    TransactionResult result =
+        CallerClients.resolveRequest(
+            client, id, parseCallTag(exchange), request, exchange.getFlag(FUNCTION), timings);
+    exchange.setHeader("Server-Timing", TimingForms.formatHeader(timings.getTimings(id)));
+    sendResult(
+        exchange,
+        result instanceof TransactionResult.Refused
+            ? new TransactionResult.Refused(
+                id,
+                RefusalReason.ABORTED,
+                "the transaction ID is over %s ms old, and the request has no %s; retry with a new ID from POST /v1/ids"
+                    .formatted(MAX_UNDATED_REQUEST_AGE_MILLIS, DEADLINE))
+            : result);
   }
 
   private void commitRequest(

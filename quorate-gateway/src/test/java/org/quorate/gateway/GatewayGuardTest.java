@@ -127,6 +127,14 @@ class GatewayGuardTest {
   }
 
   @Test
+  void namesRefusedHost() throws IOException {
+    try (TestGateway gateway = startGateway(LONG_TIMEOUT)) {
+      assertThat(gateway.exchangeRaw("GET /v1/watch?key=a HTTP/1.0\r\nHost: other.test\r\n\r\n"))
+          .contains(" 403 ", "\"host\":\"other.test\"");
+    }
+  }
+
+  @Test
   void refusesTransactionWithoutIdFromBrowser() throws Exception {
     try (TestGateway gateway = startGateway(LONG_TIMEOUT)) {
       String body = "{\"add\":{\"resent\":{\"delta\":1}}}";

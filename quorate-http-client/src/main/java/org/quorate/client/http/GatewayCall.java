@@ -268,8 +268,8 @@ final class GatewayCall<T> {
     }
     String message = body.getString("message");
     if (error.equals("forbidden")
-        && response.request().method().equals("PUT")
-        && body.findString("id") == null) {
+        && (body.findString("host") != null
+            || (response.request().method().equals("PUT") && body.findString("id") == null))) {
       // Only this gateway's options refuse the request, which a proxy may have sent to another.
       throw new IOException(message);
     }

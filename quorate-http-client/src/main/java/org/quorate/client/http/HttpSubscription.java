@@ -136,7 +136,7 @@ final class HttpSubscription implements ClientTransport.Subscription {
   private void readStream(Call next) {
     try (Response response = next.execute()) {
       if (!response.isSuccessful()) {
-        GatewayCall.readAnswer(response, gateways.getInvite());
+        readError(response);
       } else if (!hasEnded()) {
         firstResponse.countDown();
         EventSources.processResponse(response, new StreamListener());
@@ -145,6 +145,16 @@ final class HttpSubscription implements ClientTransport.Subscription {
       LOGGER.debug("A watch reconnects", exception);
     } catch (RuntimeException exception) {
       handleRejection(exception);
+    }
+  }
+
+  private void readError(Response response) {
+    try {
+      GatewayCall.readAnswer(response, gateways.getInvite());
+    } catch (IOException exception) {
+      if (retryCount == 0) {
+        LOGGER.warn("A watch reconnects after an error response: {}", exception.getMessage());
+      }
     }
   }
 

@@ -60,24 +60,38 @@ class GatewayFaultTest extends NetworkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "late-http-commit", withExceptions = KnownBugError.class)
   void delayedRequestWithoutDeadlineDoesNotCommit() throws Exception {
+    TransactionId id = network.operator.createPortableTransactionId();
+
+    sendDelayedRequest("PUT", "/v1/transactions/" + id);
+
+    assertThat(readValue("a")).isNull();
+    assertThat(network.operator.peekOutcome(id)).isEqualTo(Outcome.ABORTED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "late-http-commit", withExceptions = KnownBugError.class)
+  void delayedRequestWithoutIdDoesNotCommit() throws Exception {
+    sendDelayedRequest("POST", "/v1/transactions");
+
+    KnownBugError.throwIf(readValue("a") != null);
+  }
+
+  /** The proxy disconnects at once, and forwards the request after the 30 s of promise 4. */
+  private void sendDelayedRequest(String method, String path) throws Exception {
     CompletableFuture<ProxyCall> delayed = new CompletableFuture<>();
     URI proxy = network.startProxy(delayed::complete);
-    TransactionId id = network.operator.createPortableTransactionId();
     HttpRequest request =
-        HttpRequest.newBuilder(proxy.resolve("/v1/transactions/" + id + "?timeout_ms=10000"))
+        HttpRequest.newBuilder(proxy.resolve(path + "?timeout_ms=10000"))
             .header("Authorization", "Bearer " + network.invite.encode())
-            .PUT(HttpRequest.BodyPublishers.ofString("{\"put\":{\"a\":\"1\"}}"))
+            .method(method, HttpRequest.BodyPublishers.ofString("{\"put\":{\"a\":\"1\"}}"))
             .build();
     var unused =
         HttpClient.newHttpClient().sendAsync(request, HttpResponse.BodyHandlers.discarding());
     ProxyCall call = delayed.get();
-    Thread.sleep(10_000);
+    Thread.sleep(30_000);
 
     call.fetchResponse().body().close();
-
-    KnownBugError.throwIf(readValue("a") != null);
   }
 
   @Test
@@ -222,6 +236,23 @@ class GatewayFaultTest extends NetworkTest {
             .watch(List.of(KEY), records -> {});
 
     TestNetwork.waitUntil(() -> watch.getState() == WatchState.CONNECTED);
+  }
+
+  @Test
+  void watchAndReadLeaveGatewayThatRefusesHost() throws Exception {
+    URI misconfigured =
+        network.startMock(
+            exchange ->
+                TestNetwork.sendJson(
+                    exchange,
+                    403,
+                    "{\"error\":\"forbidden\",\"message\":\"not allowed\",\"host\":\"a\"}"));
+    RecordClient client = network.connectHttp(network.invite, misconfigured, network.gateway);
+
+    Watch watch = client.watch(List.of(KEY), records -> {});
+
+    TestNetwork.waitUntil(() -> watch.getState() == WatchState.CONNECTED);
+    assertThat(client.getRecord(KEY).isPresent()).isFalse();
   }
 
   @Test
