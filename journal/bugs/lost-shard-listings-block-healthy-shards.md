@@ -13,7 +13,8 @@ Exempting those calls would not do either, because overloaded owners are silent 
 **Cost.** An overloaded network can get 32 more calls from a client. Calls that have entered the first window before the silence
 is noticed still delay others once, for up to 5 s. All silent shards share the second window.
 
-**What remains.** A gateway's members share one memory budget for pages, in which a page of a lost shard keeps its reservation until it fails.
-In the tester's one run with 150 members, that delayed other listings by 3 s.
+**The gateway's budget.** Its members share one memory budget for pages, in which a page of a lost shard kept its reservation until it failed.
+In the tester's one run with 150 members, that delayed other listings by 3 s. Once half of the budget is in use, a listing now first reads one key of its partition, which needs no reservation.
+Listings of a lost shard therefore hold about half of the budget at most, and each page of a busy gateway takes one more round trip. That run was not repeated.
 
-**Test.** `LostShardListingScenarioTest`.
+**Tests.** `LostShardListingScenarioTest` and `UnansweredListingTest`.

@@ -13,7 +13,8 @@ overloaded owners are silent too, and would get 32 calls for each shard.
 
 **Cost.** A client runs one more call for each silent shard.
 
-**What remains** (from the code). Calls that are already in the shared window's queue stay there when the silence ends, and can be refused within 5 s.
-A call that also needs the lost shard can occupy the probe window, for five round trips at a time.
+**Queued calls.** Calls that were already in the shared window's queue stayed there when the silence ended, and were refused. Such a call now checks its shards every 250 ms, and moves to the first window once none is silent.
 
-**Test.** `LostShardListingScenarioTest#servesShardAfterItsOwnSilenceWhileListingsArrive`.
+**What remains** (from the code). A call that also needs the lost shard can occupy the probe window, for five round trips at a time.
+
+**Tests.** `LostShardListingScenarioTest#servesShardAfterItsOwnSilenceWhileListingsArrive` and `#servesCallsThatWereQueuedDuringSilenceOfTheirShard`.

@@ -1,5 +1,7 @@
 package org.quorate.client;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.IdScope;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.RequestFingerprint;
 import org.quorate.transport.Authority;
@@ -42,6 +45,7 @@ public final class CallerClients implements AutoCloseable {
 
   private final QuorateClient serverClient;
   private final List<EventLoop> loops = new ArrayList<>();
+  private final Interner<ShardRoute> sharedRoutes = Interners.newWeakInterner();
   private final AtomicInteger connectionCount = new AtomicInteger();
 
   /**
@@ -94,7 +98,7 @@ public final class CallerClients implements AutoCloseable {
             options,
             server.getInstrumentation(),
             new ClientConnection.SharedResources(
-                loop, server.getBootstrapAddresses(), TRANSPORT_OPTIONS));
+                loop, server.getBootstrapAddresses(), TRANSPORT_OPTIONS, sharedRoutes));
     server.copyRoutesTo(connection);
     return new QuorateClient(new UdpTransport(connection), options);
   }
@@ -126,9 +130,27 @@ public final class CallerClients implements AutoCloseable {
     return converted.withBootstrapAddresses(own.getBootstrapAddresses());
   }
 
+  /**
+   * Leaves the unknown IDs that {@code caller} would abort to the server's client. Returns false if
+   * there are any, and the server is a member, which may abort no other member's ID.
+   */
+  public boolean transferUnfinishedAborts(QuorateClient caller) {
+    Map<TransactionId, Long> delayMillisById = caller.getConnection().getUnfinishedAborts();
+    if (serverClient.getPrincipal().isMember()) {
+      return delayMillisById.isEmpty();
+    }
+    serverClient.getConnection().addUnfinishedAborts(delayMillisById);
+    return true;
+  }
+
   /** Returns the network time of {@code client} without waiting, or null if it is not known. */
   public static @Nullable Long findNetworkMillis(QuorateClient client) {
     return client.getConnection().findNetworkMillis();
+  }
+
+  /** Returns how many routes {@code client} had when it last shared some, without waiting. */
+  public static int getRouteCount(QuorateClient client) {
+    return client.getConnection().getRouteCount();
   }
 
   /** Returns whether nodes have rejected the credential of {@code client}, which ends it. */

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Interner;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -67,7 +70,10 @@ final class ClientConnection {
 
   /** What the connections of a server's callers have in common. */
   record SharedResources(
-      EventLoop loop, BootstrapAddresses bootstrapAddresses, TransportOptions transportOptions) {}
+      EventLoop loop,
+      BootstrapAddresses bootstrapAddresses,
+      TransportOptions transportOptions,
+      Interner<ShardRoute> routes) {}
 
   private final Invite invite;
   private final ClientInstrumentation instrumentation;
@@ -98,6 +104,7 @@ final class ClientConnection {
   /** The network time minus the monotonic clock, or null before a node has reported it. */
   private volatile @Nullable Long networkOffsetMillis;
 
+  private volatile int routeCount;
   private volatile boolean mayAwaitOwners;
   private volatile boolean isClosed;
 
@@ -162,6 +169,9 @@ final class ClientConnection {
             IdScope.fromInvite(invite),
             KeyLayout.fromGenesis(invite.getGenesis()));
     session.getCoordinator().setRetentionMillis(retentionMillis);
+    if (shared != null) {
+      session.getRouteCache().setInterner(shared.routes()::intern);
+    }
     savedRoutes.forEach(session.getRouteCache()::addRoute);
     RejectionMonitor rejections =
         new RejectionMonitor(
@@ -308,12 +318,31 @@ final class ClientConnection {
   void copyRoutesTo(ClientConnection target) {
     executeTask(
         () -> {
+          routeCount = session.getRouteCache().countRoutes();
           List<ShardRoute> routes =
               ImmutableList.copyOf(
                   Iterables.limit(session.getRouteCache().getRoutes(), MAX_COPIED_ROUTE_COUNT));
           target.executeTask(
               () -> routes.forEach(route -> target.session.getRouteCache().addRoute(route.wire())));
         });
+  }
+
+  /** Returns the number of cached routes at the latest {@link #copyRoutesTo}. */
+  int getRouteCount() {
+    return routeCount;
+  }
+
+  /** Blocks for the unknown IDs that the session will abort, with the milliseconds until then. */
+  Map<TransactionId, Long> getUnfinishedAborts() {
+    CompletableFuture<Map<TransactionId, Long>> result = new CompletableFuture<>();
+    submitTask(
+        () -> result.complete(session.getCoordinator().getUnfinishedAborts()),
+        () -> result.complete(ImmutableMap.of()));
+    return waitForResult(result);
+  }
+
+  void addUnfinishedAborts(Map<TransactionId, Long> delayMillisById) {
+    executeTask(() -> session.getCoordinator().addUnfinishedAborts(delayMillisById));
   }
 
   /** Takes every route of {@code predecessor}, which is closed, so that no loop uses its cache. */

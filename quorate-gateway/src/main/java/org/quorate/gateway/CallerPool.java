@@ -3,6 +3,8 @@ package org.quorate.gateway;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +46,9 @@ final class CallerPool implements AutoCloseable {
   /** Least recently used first. */
   private final Map<String, QuorateClient> idleClients = new LinkedHashMap<>();
 
+  /** Evicted clients with unknown IDs that the gateway's own client may not abort, oldest first. */
+  private final Deque<QuorateClient> abortingClients = new ArrayDeque<>();
+
   private boolean isClosed;
 
   CallerPool(QuorateClient gatewayClient) {
@@ -66,7 +71,7 @@ final class CallerPool implements AutoCloseable {
           () -> {
             QuorateClient surplus = releaseClient(key);
             if (surplus != null) {
-              surplus.close();
+              retireClient(surplus);
             }
           });
     }
@@ -88,8 +93,28 @@ final class CallerPool implements AutoCloseable {
     isClosed = true;
     idleClients.values().forEach(QuorateClient::close);
     idleClients.clear();
+    abortingClients.forEach(QuorateClient::close);
+    abortingClients.clear();
     clientsInUse.values().forEach(shared -> shared.client.close());
     connections.close();
+  }
+
+  /** No node may have seen an unknown ID, which then settles only by its abort (promise 4). */
+  private void retireClient(QuorateClient client) {
+    QuorateClient surplus =
+        connections.transferUnfinishedAborts(client) ? client : addAbortingClient(client);
+    if (surplus != null) {
+      surplus.close();
+    }
+  }
+
+  /** Returns a client that is to be closed, or null. */
+  private synchronized @Nullable QuorateClient addAbortingClient(QuorateClient client) {
+    if (isClosed || CallerClients.isRejected(client)) {
+      return client;
+    }
+    abortingClients.add(client);
+    return abortingClients.size() > MAX_IDLE_CLIENT_COUNT ? abortingClients.remove() : null;
   }
 
   private QuorateClient connectCaller(Invite invite) {

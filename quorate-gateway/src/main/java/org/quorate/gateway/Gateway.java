@@ -74,7 +74,7 @@ public final class Gateway implements AutoCloseable {
     SnapshotReader snapshots =
         new SnapshotReader(new MemoryBudget(/* heapDivisor= */ 10, "snapshots"));
     ApiEndpoints api = new ApiEndpoints(snapshots, metrics::countResult);
-    watches = new WatchEndpoint(guard);
+    watches = new WatchEndpoint(guard, client);
     // Proxies limit a URL to about 8 kB, so longer key lists come in the body of a POST.
     for (String method : List.of("GET", "POST")) {
       addApiRoute(method, "/v1/snapshot", api::readSnapshot);

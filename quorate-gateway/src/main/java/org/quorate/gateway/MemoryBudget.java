@@ -46,6 +46,11 @@ final class MemoryBudget {
       }
     }
 
+    /** Returns whether half of the budget would stay free beside {@code byteCount} more bytes. */
+    boolean leavesHalfFree(long byteCount) {
+      return freeBytes.availablePermits() - byteCount >= capacityBytes / 2;
+    }
+
     /** Like {@link #setSize}, but returns false in place of throwing. */
     boolean trySetSize(long byteCount, Duration timeout) {
       checkState(byteCount >= 0, "byteCount must not be negative, got %s", byteCount);

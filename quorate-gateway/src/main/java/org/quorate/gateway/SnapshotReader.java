@@ -91,8 +91,12 @@ final class SnapshotReader {
   static RecordPage readPage(
       QuorateClient client, PageRequest request, MemoryBudget.Reservation reservation) {
     long startNanos = System.nanoTime();
-    reservation.setSize(
-        PageRequest.MAX_PAGE_BYTES + Limits.MAX_VALUE_BYTES, client.getTimeout().dividedBy(2));
+    int maxBytes = PageRequest.MAX_PAGE_BYTES + Limits.MAX_VALUE_BYTES;
+    if (!reservation.leavesHalfFree(maxBytes)) {
+      // A page keeps its reservation until it fails, so first check that its shard has a quorum.
+      var unused = client.findSmallSnapshot(List.of(request.partition()), /* maxValueBytes= */ 0);
+    }
+    reservation.setSize(maxBytes, getRemainingTimeout(client, startNanos).dividedBy(2));
     RecordPage page =
         client
             .withTimeout(getRemainingTimeout(client, startNanos))

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.http.Exchange;
 
@@ -25,6 +26,12 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
   /** A new client has 28 kB, and its keys and replay windows can grow by 7 kB. */
   private static final int CALLER_CLIENT_BYTES = 35_000;
 
+  /** A client's index of one route. The callers' clients share the routes themselves. */
+  private static final int ROUTE_BYTES = 130;
+
+  /** A client downloads no larger map, and then has only the routes that its calls have needed. */
+  private static final int MAX_ROUTE_COUNT = 512;
+
   /** The request has up to 3 bytes for each byte of a key, and the watch has several copies. */
   private static final int KEY_COPY_COUNT = 12;
 
@@ -36,9 +43,11 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
           new MemoryBudget(/* heapDivisor= */ 16, "events"));
   private final Set<WatchStream> streams = ConcurrentHashMap.newKeySet();
   private final AccessGuard guard;
+  private final QuorateClient gatewayClient;
 
-  WatchEndpoint(AccessGuard guard) {
+  WatchEndpoint(AccessGuard guard, QuorateClient gatewayClient) {
     this.guard = guard;
+    this.gatewayClient = gatewayClient;
   }
 
   @Override
@@ -51,7 +60,8 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
     streams.add(stream);
     try {
       reservation.setSize(
-          estimateBytes(keys) + (guard.hasInvite(exchange) ? CALLER_CLIENT_BYTES : 0),
+          estimateBytes(keys)
+              + (guard.hasInvite(exchange) ? estimateCallerBytes(gatewayClient) : 0),
           Duration.ZERO);
       stream.startWatch();
     } finally {
@@ -69,6 +79,13 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
     streams.forEach(WatchStream::abortWatch);
     resources.workers().shutdown();
     resources.readers().shutdownNow();
+  }
+
+  /** Returns the heap of a caller's client, once it has the routes of {@code gatewayClient}. */
+  static long estimateCallerBytes(QuorateClient gatewayClient) {
+    return CALLER_CLIENT_BYTES
+        + (long) ROUTE_BYTES
+            * Math.min(CallerClients.getRouteCount(gatewayClient), MAX_ROUTE_COUNT);
   }
 
   private static long estimateBytes(List<String> keys) {

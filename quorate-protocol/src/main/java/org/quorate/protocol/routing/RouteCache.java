@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
@@ -60,6 +61,7 @@ public final class RouteCache {
       Collections.newSetFromMap(new BoundedMap<>(MAX_FORK_COUNT));
 
   private ImmutableSet<Long> barrierHashes = ImmutableSet.of();
+  private UnaryOperator<ShardRoute> interner = route -> route;
   private int maxDepth;
   private long maxGeneration;
   private final KeyLayout layout;
@@ -98,6 +100,11 @@ public final class RouteCache {
   /** Sets the test of whether an offered route replaces a cached one with which it conflicts. */
   public void setConflictPolicy(BiPredicate<ShardRoute, Route> policy) {
     conflictPolicy = policy;
+  }
+
+  /** Makes this cache store the equal route that {@code sharedRoutes} returns for each new one. */
+  public void setInterner(UnaryOperator<ShardRoute> sharedRoutes) {
+    interner = sharedRoutes;
   }
 
   /** Returns the route of the longest known prefix of {@code position}, or null. */
@@ -317,7 +324,7 @@ public final class RouteCache {
   }
 
   private void storeRoute(ShardRoute route) {
-    ShardRoute previous = routesByShard.put(route.getShard(), route);
+    ShardRoute previous = routesByShard.put(route.getShard(), interner.apply(route));
     if (previous != null && !previous.wire().equals(route.wire())) {
       clearOutage(route.getShard());
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -39,6 +40,8 @@ public final class Admission {
 
   /** A longer call waits for a lock, a lost shard or its function, and makes room for others. */
   private static final int MAX_WINDOW_ROUND_TRIP_COUNT = 5;
+
+  private static final long SILENCE_CHECK_MILLIS = 250;
 
   private enum State {
     NEW,
@@ -120,11 +123,8 @@ public final class Admission {
     step = next;
     if (state == State.NEW) {
       state = State.QUEUED;
-      window = selectWindow();
-      windowEntry = window.submitCall(getWeight(), this::enterWindow);
-      if (state == State.QUEUED) {
-        windowTimer = context.schedule(maxWaitMillis, this::refuseCall);
-      }
+      submitCall(selectWindow());
+      waitForWindow(maxWaitMillis);
     } else if (state != State.QUEUED) {
       checkLimit();
     }
@@ -180,6 +180,33 @@ public final class Admission {
     }
     state = State.RANKED;
     rejection = limit;
+  }
+
+  private void submitCall(CallWindow selected) {
+    window = selected;
+    windowEntry = selected.submitCall(getWeight(), this::enterWindow);
+  }
+
+  /** Once its own shards reply again, a queued call leaves the window of the silent shards. */
+  private void waitForWindow(long remainingMillis) {
+    if (state != State.QUEUED) {
+      return;
+    }
+    if (window != context.requester().getSilentShardCalls()
+        || remainingMillis <= SILENCE_CHECK_MILLIS) {
+      windowTimer = context.schedule(remainingMillis, this::refuseCall);
+      return;
+    }
+    windowTimer =
+        context.schedule(
+            SILENCE_CHECK_MILLIS,
+            () -> {
+              if (Iterables.all(keys, key -> context.routes().findSilentShard(key) == null)) {
+                windowEntry.cancel();
+                submitCall(context.requester().getCalls());
+              }
+              waitForWindow(remainingMillis - SILENCE_CHECK_MILLIS);
+            });
   }
 
   /** Only a reply ends a silence, so one call of each silent shard waits for no other shard's. */

@@ -104,6 +104,16 @@ public final class Coordinator {
     this.retentionMillis = retentionMillis;
   }
 
+  /** Returns the unknown IDs that this coordinator will abort, with the milliseconds until then. */
+  public Map<TransactionId, Long> getUnfinishedAborts() {
+    return unfinishedAborts.getDelays();
+  }
+
+  /** Takes over the {@link #getUnfinishedAborts} of a coordinator that is about to close. */
+  public void addUnfinishedAborts(Map<TransactionId, Long> delayMillisById) {
+    delayMillisById.forEach(unfinishedAborts::addId);
+  }
+
   /** Returns a new ID in network time that only this coordinator may commit (R9). */
   public TransactionId createTransactionId() {
     return ids.createId(ImmutableList.of());

@@ -2,6 +2,8 @@ package org.quorate.protocol.transaction;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
@@ -50,8 +52,11 @@ final class UnfinishedAborts {
         LongConsumer onPermitted);
   }
 
+  /** {@code timer} is {@link Timer#NONE} while the abort runs. */
+  private record PendingAbort(Timer timer, long dueMillis) {}
+
   private final PeerContext context;
-  private final Map<TransactionId, Timer> timersById = new LinkedHashMap<>();
+  private final Map<TransactionId, PendingAbort> abortsById = new LinkedHashMap<>();
   private final Multiset<Long> runningShards = HashMultiset.create();
   private final OriginCheck originCheck;
 
@@ -61,22 +66,34 @@ final class UnfinishedAborts {
   }
 
   void addId(TransactionId id) {
-    if (timersById.size() < MAX_ID_COUNT) {
-      scheduleAbort(id, DELAY_MILLIS);
+    addId(id, DELAY_MILLIS);
+  }
+
+  void addId(TransactionId id, long delayMillis) {
+    if (abortsById.size() < MAX_ID_COUNT) {
+      scheduleAbort(id, delayMillis);
     }
+  }
+
+  /** Returns the milliseconds until the abort of each ID is due. */
+  Map<TransactionId, Long> getDelays() {
+    long nowMillis = context.getMonotonicMillis();
+    return ImmutableMap.copyOf(
+        Maps.transformValues(abortsById, abort -> Math.max(abort.dueMillis() - nowMillis, 0)));
   }
 
   /** Leaves {@code id} to a new call. An attempt that has started runs to its end. */
   void removeId(TransactionId id) {
-    Timer timer = timersById.remove(id);
-    if (timer != null) {
-      timer.cancel();
+    PendingAbort abort = abortsById.remove(id);
+    if (abort != null) {
+      abort.timer().cancel();
     }
   }
 
   private void scheduleAbort(TransactionId id, long delayMillis) {
     removeId(id);
-    timersById.put(id, context.schedule(delayMillis, () -> startAbort(id)));
+    Timer timer = context.schedule(delayMillis, () -> startAbort(id));
+    abortsById.put(id, new PendingAbort(timer, context.getMonotonicMillis() + delayMillis));
   }
 
   private void startAbort(TransactionId id) {
@@ -87,7 +104,7 @@ final class UnfinishedAborts {
       return;
     }
     runningShards.add(shard);
-    timersById.put(id, Timer.NONE);
+    abortsById.put(id, new PendingAbort(Timer.NONE, context.getMonotonicMillis()));
     context
         .resolver()
         .synchronizeClock(
@@ -134,6 +151,7 @@ final class UnfinishedAborts {
   }
 
   private boolean isRunning(TransactionId id) {
-    return Timer.NONE.equals(timersById.get(id));
+    PendingAbort abort = abortsById.get(id);
+    return abort != null && Timer.NONE.equals(abort.timer());
   }
 }

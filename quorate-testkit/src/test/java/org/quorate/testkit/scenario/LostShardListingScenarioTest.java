@@ -73,6 +73,26 @@ class LostShardListingScenarioTest extends ShardedScenario {
     }
   }
 
+  @Test
+  void servesCallsThatWereQueuedDuringSilenceOfTheirShard() {
+    startListings();
+    PageRequest healthyPage = createPageRequest(keyOwners);
+    retryListings(10);
+    assertThat(client.startPageRead(healthyPage).awaitResult()).as("first page").isPresent();
+    keyOwners.forEach(SimulatedNode::pause);
+    PendingResult<Optional<RecordPage>> unansweredPage = client.startPageRead(healthyPage);
+    while (!unansweredPage.isDone()) {
+      submitListingsAtFixedRate(1);
+    }
+    keyOwners.forEach(SimulatedNode::resume);
+
+    List<PendingResult<Optional<RecordPage>>> pages =
+        Stream.generate(() -> client.startPageRead(healthyPage)).limit(10).toList();
+    submitListingsAtFixedRate(10);
+
+    assertThat(pages).allSatisfy(page -> assertThat(page.awaitResult()).isPresent());
+  }
+
   private void submitListingsAtFixedRate(int seconds) {
     for (int elapsedMillis = 0; elapsedMillis < seconds * 1_000; elapsedMillis += 50) {
       listings.add(client.startPageRead(lostPage));
