@@ -12,6 +12,10 @@ Found by reading; [orphan tombstones](orphan-tombstones.md) listed it as a limit
 
 **Left.** A read still shows a key as never written if only its orphan exists. The hash does not reveal the key's position, so only a second read of every absent key with `/~/` could find it.
 
+No new export format can close that. The source has erased the key, and an unpartitioned one has never computed its partition, so no line can state the position.
+Two sources, one that deleted `a/~/x` and one that deleted a plain key, differ only in a hash. Refusing both would refuse every export of 0.2.0 that has a deletion. The second read is left to try; it would
+also have to add the orphan's version to each later read and subtract it from each expected version. `init --restore` avoids the case.
+
 No value is wrong, and imports and exports have the right version. In a restored network the key reads with the floor as its version, which is above the deletion's.
 
 **After an interruption of 0.3.0** between the two transactions, one import with both the record and its later deletion skipped the deletion. It selected only the last line, so nothing retired the orphan.

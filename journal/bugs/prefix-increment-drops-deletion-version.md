@@ -1,6 +1,6 @@
 # A repeated import of an increment under a prefix deleted a later commit
 
-**Open in part.** Found by an independent, model-run test.
+Found by an independent, model-run test.
 
 **How it showed.** A key is created and deleted between a `--prefix` export and its increment. The target imports both and writes the key, which gets version 1 although the source had 2. Importing the increment again with `--overwrite-older` deleted it.
 
@@ -20,7 +20,8 @@ an import of the base and an increment left 8 of 40 deleted records live. A mark
 **Cost.** One tombstone for each unmatched deletion, as an increment without a prefix has, and one read for each 64 deletions. If an increment is imported before its base and again after it, its deletions are skipped and named.
 The key's versions still start at 1. An import by an earlier release has left no marker.
 
-**What is left.** No export has the markers. If the target is itself exported and imported into another network, a repeated increment there deletes the later commit
-(`repeatedIncrementOfPrefixKeepsLaterCommitInExportedCopyOfTarget`, an expected failure). The fix to try is a kind of line for markers, which needs a new format version of exports.
+**Exported copies.** At first no export had the markers, so in a copy of the target a repeated increment still deleted the later commit. A marker's hash now ends with a constant (`MarkerKeys`), which tells it
+from a retired orphan, and exports list it as a deletion. That needs no new format version: any release imports the line as a tombstone that no key has. An export under a prefix has no deletions,
+so it adds only the markers at the positions of its live records. Those of keys with `/~/` from the other layout have another position, and only an export without a prefix has them.
 
-**Tests.** `ImportExportTest#repeatedIncrementOfPrefixKeepsLaterCommit` and `deletionThatAnotherPrefixHasIgnoredAppliesUnderItsOwn`, each with a mutation.
+**Tests.** `ImportExportTest#repeatedIncrementOfPrefixKeepsLaterCommit`, `repeatedIncrementOfPrefixKeepsLaterCommitInExportedCopyOfTarget` and `deletionThatAnotherPrefixHasIgnoredAppliesUnderItsOwn`, each with a mutation.

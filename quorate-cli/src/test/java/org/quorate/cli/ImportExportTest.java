@@ -29,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
@@ -41,8 +40,8 @@ import org.quorate.client.QuorateClient;
 import org.quorate.gateway.json.RecordLineReader;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.TransactionIdTag;
-import org.quorate.testing.KnownBugError;
 
 /** The commands against embedded nodes on loopback. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -250,16 +249,19 @@ class ImportExportTest {
     assertThat(results).allMatch(result -> result.exitCode() == ExitCodes.SUCCESS);
     assertThat(runCommand("get", target, "email/eve").output()).endsWith("\tlater\n");
     assertThat(repeated.errors()).contains("skipped key \"email/eve\"");
-    assertThat(runCommand("export", target).output()).doesNotContain("key_hash");
+    assertThat(runCommand("export", target).output().lines())
+        .filteredOn(line -> line.contains("key_hash"))
+        .singleElement()
+        .asString()
+        .contains("\"version\":" + KeyLayout.RETIRED_ORPHAN_VERSION);
     runCommand("import", target, "--overwrite", changes);
     assertThat(runCommand("get", target, "email/eve").output()).contains("(absent)");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "prefix-increment-drops-deletion-version",
-      withExceptions = KnownBugError.class)
-  void repeatedIncrementOfPrefixKeepsLaterCommitInExportedCopyOfTarget() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "email/"})
+  void repeatedIncrementOfPrefixKeepsLaterCommitInExportedCopyOfTarget(String prefix)
+      throws IOException {
     String source = startNetwork();
     String target = startNetwork();
     String copy = startNetwork();
@@ -269,15 +271,13 @@ class ImportExportTest {
     exportFile(source, 2, "--since", directory.resolve("1").toString());
     importConcatenation("command", target, "12", ImportMode.OVERWRITE_OLDER);
     runCommand("put", target, "email/eve", "later");
-    exportFile(target, 3);
+    exportFile(target, 3, "--prefix=" + prefix);
     importConcatenation("command", copy, "3", ImportMode.CREATE);
     assertThat(runCommand("get", copy, "email/eve").output()).endsWith("\tlater\n");
 
     importConcatenation("command", copy, "2", ImportMode.OVERWRITE_OLDER);
 
-    String record = runCommand("get", copy, "email/eve").output();
-    KnownBugError.throwIf(record.contains("(absent)"));
-    assertThat(record).endsWith("\tlater\n");
+    assertThat(runCommand("get", copy, "email/eve").output()).endsWith("\tlater\n");
   }
 
   @Test

@@ -20,12 +20,13 @@ import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.bulk.MarkerKeys;
 
 /**
  * Remembers the hashed deletions of an export under a prefix that have matched no record. Their
  * keys may be outside the prefix, so they get no tombstone, and a later commit to such a key starts
  * below the deletion's version. A marker keeps a repeated import from deleting that commit. It is
- * an internal tombstone, which no export has. Thread-safe.
+ * an internal tombstone, which exports pass on. Thread-safe.
  */
 final class DeletionMarkers {
   /**
@@ -47,8 +48,8 @@ final class DeletionMarkers {
               .putString(network + " " + prefix, UTF_8)
               .hash();
       return Keys.decodeKey(
-          Keys.createHashedKey(
-              Keys.computePosition(Keys.encodeKey(key)), computeHash(name.toString())));
+          MarkerKeys.createKey(
+              Keys.computePosition(Keys.encodeKey(key)), ByteString.copyFrom(name.asBytes())));
     }
   }
 

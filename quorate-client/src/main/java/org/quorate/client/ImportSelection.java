@@ -28,6 +28,7 @@ import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Partitions;
 import org.quorate.protocol.bulk.ExportOrigin;
+import org.quorate.protocol.bulk.MarkerKeys;
 
 /**
  * Validates the input of an import, and selects one record for each key. It holds 8 bytes for each
@@ -125,7 +126,7 @@ final class ImportSelection {
     }
     return iterateMappedRecords(
         (cursor, record) ->
-            cursor.prefix.isEmpty() || !HashedKeys.isHashedKey(record.getKey())
+            cursor.prefix.isEmpty() || !isHashedDeletion(record.getKey())
                 ? null
                 : new DeletionMarkers.Deletion(
                     record.getKey(),
@@ -228,8 +229,13 @@ final class ImportSelection {
   private boolean isUnderPrefix(String key, String prefix) {
     long[] hashes = sortedHashesByPrefix.get(prefix);
     return hashes == null
-        || !HashedKeys.isHashedKey(key)
+        || !isHashedDeletion(key)
         || Arrays.binarySearch(hashes, computeShortHash(key)) >= 0;
+  }
+
+  /** A marker changes no key, so it applies under any prefix. */
+  private static boolean isHashedDeletion(String key) {
+    return HashedKeys.isHashedKey(key) && !MarkerKeys.isMarkerKey(Keys.encodeKey(key));
   }
 
   /** Returns the same hash for a key and for its hashed key in any layout. */

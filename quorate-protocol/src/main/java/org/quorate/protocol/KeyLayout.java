@@ -15,7 +15,7 @@ public enum KeyLayout {
   /**
    * Marks an imported tombstone at its key's position in the other layout, once the key's own row
    * includes its version. No row can be removed, so imports and exports ignore this one. The
-   * markers of imported deletions have this version too.
+   * markers of imported deletions have this version too, and are exported.
    */
   public static final long RETIRED_ORPHAN_VERSION = (1L << 62) + (1L << 60) + (1L << 59) + 1;
 

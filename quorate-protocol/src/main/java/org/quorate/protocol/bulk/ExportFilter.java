@@ -4,9 +4,11 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.VersionedValue;
@@ -39,7 +41,29 @@ final class ExportFilter {
         selected.put(key, value);
       }
     }
+    addMarkersOfLiveRecords(records, selected, layout);
     return selected;
+  }
+
+  /** Without its marker, an import of an earlier deletion would replace the copy of a record. */
+  private static void addMarkersOfLiveRecords(
+      List<Record> records, Map<String, VersionedValue> selected, KeyLayout layout) {
+    if (!Iterables.any(records, record -> MarkerKeys.isMarkerKey(record.getKey()))) {
+      return;
+    }
+    Set<Long> positions = new HashSet<>();
+    selected.forEach(
+        (key, value) -> {
+          if (value.isPresent()) {
+            positions.add(layout.computePosition(Keys.encodeKey(key)));
+          }
+        });
+    for (Record record : records) {
+      if (MarkerKeys.isMarkerKey(record.getKey())
+          && positions.contains(layout.computePosition(record.getKey()))) {
+        selected.put(Keys.decodeKey(record.getKey()), Records.toVersionedValue(record));
+      }
+    }
   }
 
   /** Returns every tombstone by hashed key, with its distance from the floor as its version. */
@@ -75,7 +99,9 @@ final class ExportFilter {
   }
 
   private static boolean isRetiredOrphan(Record record) {
-    return !record.hasValue() && record.getVersion() == KeyLayout.RETIRED_ORPHAN_VERSION;
+    return !record.hasValue()
+        && record.getVersion() == KeyLayout.RETIRED_ORPHAN_VERSION
+        && !MarkerKeys.isMarkerKey(record.getKey());
   }
 
   private static boolean isCovered(Record record, ExportSummary earlier, KeyLayout layout) {
