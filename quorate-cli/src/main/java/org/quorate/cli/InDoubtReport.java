@@ -2,6 +2,8 @@ package org.quorate.cli;
 
 import com.google.protobuf.ByteString;
 import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.stream.Collectors;
@@ -17,6 +19,9 @@ final class InDoubtReport {
   static void printReport(InDoubtList list, PrintWriter output) {
     output.println("Transactions that may be half applied, with the keys that still show them:");
     list.transactions().forEach(transaction -> output.println(formatLine(list, transaction)));
+    output.println(
+        "The list omits the commits before %s; --since lists earlier ones."
+            .formatted(Instant.EPOCH.plus(list.minTimestamp(), ChronoUnit.MICROS)));
     list.omissions().forEach(omission -> output.println("The list omits " + omission + "."));
     output.flush();
   }

@@ -78,7 +78,7 @@ final class RecoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--open",
-      description = "Open the revived shards that still wait for other shards, or for an import.")
+      description = "Open the revived shards that are still closed, without waiting for an import.")
   private boolean opensShards;
 
   @Option(

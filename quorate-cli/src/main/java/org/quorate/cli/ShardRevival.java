@@ -91,7 +91,7 @@ record ShardRevival(
         // Another command may have closed further shards since the plan was printed.
         LongPredicate isApproved =
             shard -> mergedShards.contains(shard) || closedShards.contains(shard);
-        failures.addAll(settleShards(client, mergedShards, isApproved, /* skipsBarrier= */ false));
+        failures.addAll(settleShards(client, mergedShards, isApproved));
       }
       if (!failures.isEmpty()) {
         throw new IOException("not revived:\n" + String.join("\n", failures));
@@ -99,17 +99,13 @@ record ShardRevival(
     }
   }
 
-  /** Opens every closed shard, without waiting for the transactions in flight or for an import. */
+  /** Settles and opens every closed shard, without waiting for an import. */
   void openShards(Invite invite) throws IOException {
     output.println(
-        """
-        Records that a shard created empty has not imported will read as never written.
-        A shard that has not settled may lack the writes of the transactions listed as undecided,
-        and of those whose decision record is in a shard without a quorum.""");
+        "Records that a shard created empty has not imported will read as never written.");
     confirmation.requireConsent("open the closed shards");
     try (QuorateClient client = QuorateClient.connect(invite)) {
-      List<String> failures =
-          settleShards(client, List.of(), shard -> true, /* skipsBarrier= */ true);
+      List<String> failures = settleShards(client, List.of(), shard -> true);
       if (!failures.isEmpty()) {
         throw new IOException(String.join("\n", failures));
       }
@@ -123,21 +119,16 @@ record ShardRevival(
 
   /** Finishes the pending revivals that {@code isApproved} selects, and returns the failures. */
   private List<String> settleShards(
-      QuorateClient client, List<Long> mergedShards, LongPredicate isApproved, boolean skipsBarrier)
-      throws IOException {
+      QuorateClient client, List<Long> mergedShards, LongPredicate isApproved) throws IOException {
     errors.println(
-        (skipsBarrier ? "Raising" : "Waiting for the transactions in flight, and then raising")
-            + " the versions of the closed shards");
+        "Waiting for the transactions in flight, and then raising the versions of the closed shards");
     RevivalReport report =
         client
             .getOperatorCalls()
             .settleShards(
                 collectStatus(client),
                 new RevivalSettlement.Options(
-                    isApproved,
-                    skipsBarrier,
-                    doubtPeriod,
-                    list -> InDoubtReport.printReport(list, output)));
+                    isApproved, doubtPeriod, list -> InDoubtReport.printReport(list, output)));
     report
         .openedShards()
         .forEach(shard -> output.println("revived shard " + TextForms.formatShard(shard)));
@@ -147,9 +138,7 @@ record ShardRevival(
           "the owner of a merged shard stopped answering. Start it, or erase its directory, before you start any lost owner: if it has opened the shard, it replaces their commits");
     }
     if (!failures.isEmpty()) {
-      failures.add(
-          "Run this command again once every shard has a quorum or can be revived."
-              + " With --open it does not wait for the other shards.");
+      failures.add("Run this command again once every shard has a quorum or can be revived.");
     }
     return failures;
   }

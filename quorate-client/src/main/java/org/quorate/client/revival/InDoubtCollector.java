@@ -29,7 +29,7 @@ import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.CommitListRequest;
 import org.quorate.protocol.wire.Message;
 
-/** Reads the pages of an {@link InDoubtList} from some nodes, and has their receipts checked. */
+/** Reads the pages of an {@link InDoubtList} from some nodes. */
 final class InDoubtCollector {
   /** {@code attemptId} is 0 for the keys of all guarded updates at {@code timestamp}. */
   private record CommitId(long timestamp, long attemptId) {}
@@ -39,7 +39,6 @@ final class InDoubtCollector {
   private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
 
   private final PeerContext context;
-  private final LostCommitExpiry expiry;
   private final long mergedTimestamp;
   private final CommitListRequest firstRequest;
   private final Consumer<InDoubtList> callback;
@@ -56,12 +55,10 @@ final class InDoubtCollector {
   /** Creates a collector of all lock holders, and of the commits from {@code minTimestamp} on. */
   InDoubtCollector(
       PeerContext context,
-      LostCommitExpiry expiry,
       long mergedTimestamp,
       long minTimestamp,
       Consumer<InDoubtList> callback) {
     this.context = context;
-    this.expiry = expiry;
     this.mergedTimestamp = mergedTimestamp;
     this.firstRequest =
         CommitListRequest.newBuilder()
@@ -94,7 +91,7 @@ final class InDoubtCollector {
       commitsById.keySet().removeIf(id -> id.attemptId() == 0 && assignUpdatedKeys(id));
       callback.accept(
           new InDoubtList(
-              mergedTimestamp,
+              firstRequest.getMinTimestamp(),
               ImmutableList.copyOf(
                   Iterables.concat(lockHoldersById.values(), commitsById.values())),
               lostWriteIds,
@@ -149,17 +146,7 @@ final class InDoubtCollector {
     }
     CommitListReply page = reply.getCommitListReply();
     page.getEntriesList().forEach(this::addEntry);
-    expiry.expireCommits(
-        node,
-        page.getEntriesList(),
-        expired -> {
-          if (expired == null) {
-            omitNode(node);
-            return;
-          }
-          expired.forEach(entry -> addEntry(entry.toBuilder().setHasLostWrite(true).build()));
-          requestNextPage(node, request, page);
-        });
+    requestNextPage(node, request, page);
   }
 
   private void omitNode(Peer node) {

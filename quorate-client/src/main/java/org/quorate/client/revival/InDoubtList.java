@@ -10,12 +10,13 @@ import org.quorate.api.TransactionId;
  * closed shard that have no outcome, and every commit that the survivors may have missed. A receipt
  * identifies only one key, so the list includes transactions that never touched a lost shard.
  *
- * @param mergedTimestamp the survivors' latest commit timestamp, in the shard where it is lowest
- * @param lostWriteIds the IDs in {@code transactions} that are expired, because a write is lost
+ * @param minTimestamp the list has no commit with a lower timestamp
+ * @param lostWriteIds the IDs in {@code transactions} that are expired, because their first write
+ *     is lost or unknown
  * @param omissions what the list lacks, each as a noun phrase
  */
 public record InDoubtList(
-    long mergedTimestamp,
+    long minTimestamp,
     List<Transaction> transactions,
     Set<TransactionId> lostWriteIds,
     Set<String> omissions) {

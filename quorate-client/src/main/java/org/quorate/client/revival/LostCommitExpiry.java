@@ -1,79 +1,122 @@
 package org.quorate.client.revival;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import java.util.ArrayList;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.ReceiptLockReply;
+import org.quorate.protocol.wire.ReceiptLockRequest;
+import org.quorate.protocol.wire.ReceiptPageRequest;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveRequest;
-import org.quorate.protocol.wire.Route;
 
 /**
- * Expires the ID of each commit whose first write is missing from a closed shard, so that no ID
- * resolves as committed without any of its writes. The receipt may be in any shard.
+ * Expires the ID of each commit whose first write is unknown or missing from a closed shard, so
+ * that no ID resolves as committed without any of its writes. The receipt may be in any shard.
+ *
+ * <p>Invariant: the scan passes a page only when a quorum has listed no such commit in it.
  */
 final class LostCommitExpiry {
+  private static final int MAX_PARALLEL_SHARD_COUNT = 32;
+
+  /** A quorum's pages can differ, and their union would exceed the largest message. */
+  private static final int MAX_BATCH_COMMIT_COUNT = 2_048;
+
   private final PeerContext context;
   private final List<Configuration> closed;
-  private final Set<Configuration> failedConfigurations = new LinkedHashSet<>();
+  private final ShardTasks tasks;
+  private long minLostTimestamp = Records.TIMESTAMP_LIMIT;
 
   LostCommitExpiry(PeerContext context, List<Configuration> closed) {
     this.context = context;
     this.closed = closed;
-  }
-
-  /** Returns whether the owner of {@code configuration} has left a commit unchecked. */
-  boolean hasFailed(Configuration configuration) {
-    return failedConfigurations.contains(configuration);
+    this.tasks =
+        new ShardTasks(
+            context, MAX_PARALLEL_SHARD_COUNT, shard -> new ShardScan(shard).requestPage());
   }
 
   /**
-   * Checks the receipts among the {@code entries} of {@code node}, and passes those that it has
-   * expired, or null if it has stopped answering.
+   * Starts to check the receipts of {@code shards}, which cover all positions.
+   *
+   * @param callback gets null, or the reason why the check is incomplete
    */
-  void expireCommits(
-      Peer node,
-      List<CommitListReply.Entry> entries,
-      Consumer<@Nullable List<CommitListReply.Entry>> callback) {
-    PageCheck check = new PageCheck(node, callback);
-    for (Configuration configuration : closed) {
-      long shard = configuration.getRoute().getShard();
-      List<CommitListReply.Entry> commits =
-          ImmutableList.copyOf(
-              Iterables.filter(
-                  entries,
-                  entry ->
-                      entry.getFirstWritePosition() > 0
-                          && Shards.containsPosition(shard, entry.getFirstWritePosition())));
-      if (!commits.isEmpty() && !hasFailed(configuration)) {
-        check.findLostWrites(configuration, commits);
-      }
-    }
-    check.expireIfChecked();
+  void start(Collection<Long> shards, Consumer<@Nullable String> callback) {
+    tasks.startTasks(shards, callback);
   }
 
-  private final class PageCheck {
-    private final Peer node;
-    private final Consumer<@Nullable List<CommitListReply.Entry>> callback;
-    private final List<CommitListReply.Entry> lostCommits = new ArrayList<>();
-    private int pendingCount;
+  /** Returns the timestamp of the oldest commit whose write a closed shard lacks, or the limit. */
+  long getMinLostTimestamp() {
+    return minLostTimestamp;
+  }
 
-    PageCheck(Peer node, Consumer<@Nullable List<CommitListReply.Entry>> callback) {
-      this.node = node;
-      this.callback = callback;
+  private final class ShardScan {
+    private final long shard;
+    private final Set<CommitListReply.Entry> lostCommits = new LinkedHashSet<>();
+    private long position;
+    private int period = 1;
+
+    /** The lowest later period that a page of {@code period} has named. */
+    private int nextPeriod = Integer.MAX_VALUE;
+
+    private long pageEnd;
+    private int pendingCheckCount;
+
+    ShardScan(long shard) {
+      this.shard = shard;
+      this.position = Shards.getStart(shard);
     }
 
-    void findLostWrites(Configuration configuration, List<CommitListReply.Entry> commits) {
-      pendingCount++;
+    void requestPage() {
+      ReceiptPageRequest.Builder page =
+          ReceiptPageRequest.newBuilder()
+              .setEnd(Shards.getEnd(shard))
+              .setPeriod(period)
+              .addAllClosedShards(Lists.transform(closed, held -> held.getRoute().getShard()))
+              .addAllLostCommits(Iterables.limit(lostCommits, MAX_BATCH_COMMIT_COUNT));
+      lostCommits.clear();
+      tasks.startQuery(
+          shard,
+          ReceiptLockRequest.newBuilder().setPosition(position).setPage(page).build(),
+          this::checkPages);
+    }
+
+    private void checkPages(List<ReceiptLockReply> replies) {
+      pageEnd = Shards.POSITION_LIMIT;
+      Set<CommitListReply.Entry> commits = new LinkedHashSet<>();
+      for (CommitListReply page : Lists.transform(replies, ReceiptLockReply::getPage)) {
+        pageEnd = Math.min(pageEnd, page.getCoveredEnd());
+        if (page.getNextPeriod() > period) {
+          nextPeriod = Math.min(nextPeriod, page.getNextPeriod());
+        }
+        commits.addAll(page.getEntriesList());
+      }
+      lostCommits.addAll(Sets.filter(commits, commit -> commit.getFirstWritePosition() == 0));
+      commits.removeAll(lostCommits);
+      for (Configuration configuration : closed) {
+        long closedShard = configuration.getRoute().getShard();
+        Iterables.partition(
+                Sets.filter(
+                    commits,
+                    commit -> Shards.containsPosition(closedShard, commit.getFirstWritePosition())),
+                MAX_BATCH_COMMIT_COUNT)
+            .forEach(batch -> findLostWrites(configuration, batch));
+      }
+      continueIfChecked();
+    }
+
+    private void findLostWrites(Configuration configuration, List<CommitListReply.Entry> commits) {
+      pendingCheckCount++;
       new StepPoll(
               context,
               Peer.decode(configuration.getRoute().getOwners(0)),
@@ -83,35 +126,38 @@ final class LostCommitExpiry {
                   .addAllCommits(commits),
               reply -> {
                 if (reply.getResult() != ReviveReply.Result.DONE) {
-                  failedConfigurations.add(configuration);
+                  tasks.failTasks(
+                      "the owner of "
+                          + RevivalReport.formatShard(configuration.getRoute().getShard())
+                          + " stopped answering or restarted");
                 }
-                lostCommits.addAll(reply.getLostCommitsList());
-                pendingCount--;
-                expireIfChecked();
+                for (CommitListReply.Entry commit : reply.getLostCommitsList()) {
+                  lostCommits.add(commit);
+                  minLostTimestamp = Math.min(minLostTimestamp, commit.getTimestamp());
+                }
+                pendingCheckCount--;
+                continueIfChecked();
               })
           .sendRequest();
     }
 
-    void expireIfChecked() {
-      if (pendingCount > 0) {
+    private void continueIfChecked() {
+      if (pendingCheckCount > 0) {
         return;
       }
       if (lostCommits.isEmpty()) {
-        callback.accept(lostCommits);
-        return;
+        position = pageEnd;
       }
-      new StepPoll(
-              context,
-              node,
-              ReviveRequest.newBuilder()
-                  .setStep(ReviveRequest.Step.EXPIRE_COMMITS)
-                  .setConfiguration(
-                      Configuration.newBuilder().setRoute(Route.newBuilder().setShard(Shards.ROOT)))
-                  .addAllCommits(lostCommits),
-              reply ->
-                  callback.accept(
-                      reply.getResult() == ReviveReply.Result.DONE ? lostCommits : null))
-          .sendRequest();
+      if (position >= Shards.getEnd(shard)) {
+        position = Shards.getStart(shard);
+        period = nextPeriod;
+        nextPeriod = Integer.MAX_VALUE;
+      }
+      if (period == Integer.MAX_VALUE) {
+        tasks.finishTask();
+      } else {
+        requestPage();
+      }
     }
   }
 }

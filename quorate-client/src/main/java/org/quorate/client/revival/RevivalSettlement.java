@@ -31,25 +31,22 @@ import org.quorate.protocol.wire.StatusReply;
 
 /**
  * Finishes the revival of every shard that a {@link Revival} has left closed, on a client's event
- * loop: pass the {@link ReceiptBarrier}, list the transactions in doubt, and have the owners open
- * their shards. It may stop after any message, and can then be run again.
+ * loop: pass the {@link ReceiptBarrier}, expire the commits that have lost their writes, list the
+ * transactions in doubt, and have the owners open their shards. It may stop after any message, and
+ * can then be run again.
  */
 public final class RevivalSettlement {
   /**
    * The operator's choices.
    *
    * @param isSelected tells whether to settle a closed shard
-   * @param skipsBarrier whether to open the shards although writes may still be on their way
    * @param doubtPeriod the age of the oldest commit to list, or null to derive it from the
    *     survivors
    * @param onListed runs on the event loop before any shard opens, because no later run repeats it
    */
   public record Options(
-      LongPredicate isSelected,
-      boolean skipsBarrier,
-      @Nullable Duration doubtPeriod,
-      Consumer<InDoubtList> onListed) {
-    public static final Options DEFAULT = new Options(shard -> true, false, null, unused -> {});
+      LongPredicate isSelected, @Nullable Duration doubtPeriod, Consumer<InDoubtList> onListed) {
+    public static final Options DEFAULT = new Options(shard -> true, null, unused -> {});
   }
 
   /** Co-owners have reconciled a commit that is this much older than their latest one. */
@@ -60,7 +57,11 @@ public final class RevivalSettlement {
   private final List<Route> knownRoutes;
   private final Options options;
   private final Consumer<RevivalReport> callback;
-  private final List<Configuration> closed;
+  private final List<Configuration> selected;
+
+  /** The selected configurations that no lost chain keeps from opening. */
+  private final List<Configuration> closed = new ArrayList<>();
+
   private final List<Long> openedShards = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
   private @Nullable InDoubtList inDoubt;
@@ -75,7 +76,7 @@ public final class RevivalSettlement {
     this.knownRoutes = status.listKnownRoutes();
     this.options = options;
     this.callback = callback;
-    this.closed =
+    this.selected =
         ImmutableList.copyOf(
             Iterables.filter(
                 status.findPendingRevivals(),
@@ -95,29 +96,48 @@ public final class RevivalSettlement {
   }
 
   private void start() {
-    if (closed.isEmpty()) {
+    if (selected.isEmpty()) {
       reportIfFinished();
-    } else if (options.skipsBarrier()) {
-      listTransactions();
-    } else {
-      // A shard without a quorum ends the barrier, so those are asked first.
-      Set<Long> shards = new LinkedHashSet<>(status.findShardsWithoutQuorum());
-      status.shards().forEach(shard -> shards.add(shard.route().getShard()));
-      new ReceiptBarrier(
-              context, Lists.transform(closed, Configuration::getRoute), this::handleBarrier)
-          .start(shards);
     }
+    for (Configuration configuration : selected) {
+      // The operator may yet keep the lost chain of a conflict, which has the missing writes.
+      String conflict = describeConflict(configuration);
+      if (conflict == null) {
+        closed.add(configuration);
+      } else {
+        addFailure(configuration, conflict);
+      }
+    }
+    if (closed.isEmpty()) {
+      return;
+    }
+    // A shard without a quorum ends the barrier, so those are asked first.
+    Set<Long> shards = new LinkedHashSet<>(status.findShardsWithoutQuorum());
+    status.shards().forEach(shard -> shards.add(shard.route().getShard()));
+    LostCommitExpiry expiry = new LostCommitExpiry(context, closed);
+    new ReceiptBarrier(
+            context,
+            Lists.transform(closed, Configuration::getRoute),
+            createContinuation(
+                () ->
+                    expiry.start(
+                        shards,
+                        createContinuation(() -> listTransactions(expiry.getMinLostTimestamp())))))
+        .start(shards);
   }
 
-  private void handleBarrier(@Nullable String failure) {
-    if (failure == null) {
-      listTransactions();
-    } else {
-      closed.forEach(configuration -> addFailure(configuration, failure));
-    }
+  /** Returns a callback that runs {@code nextStep}, unless it gets the failure of a step. */
+  private Consumer<@Nullable String> createContinuation(Runnable nextStep) {
+    return failure -> {
+      if (failure == null) {
+        nextStep.run();
+      } else {
+        closed.forEach(configuration -> addFailure(configuration, failure));
+      }
+    };
   }
 
-  private void listTransactions() {
+  private void listTransactions(long minLostTimestamp) {
     long mergedTimestamp =
         Collections.min(
             Lists.transform(
@@ -127,15 +147,12 @@ public final class RevivalSettlement {
         period == null
             ? mergedTimestamp - RECONCILIATION_MARGIN_MICROS
             : context.clock().getTimestamp() - TimeUnit.MILLISECONDS.toMicros(period.toMillis());
-    // The operator may yet keep the lost chain of a conflict, which has the missing writes.
-    LostCommitExpiry expiry =
-        new LostCommitExpiry(
-            context,
-            ImmutableList.copyOf(
-                Iterables.filter(
-                    closed, configuration -> describeConflict(configuration) == null)));
+    // A lost write shows that the survivors have missed commits of its time.
     new InDoubtCollector(
-            context, expiry, mergedTimestamp, minTimestamp, listed -> openShards(listed, expiry))
+            context,
+            mergedTimestamp,
+            Math.min(minTimestamp, minLostTimestamp - RECONCILIATION_MARGIN_MICROS),
+            this::openShards)
         .start(status.nodes());
   }
 
@@ -155,18 +172,10 @@ public final class RevivalSettlement {
     return null;
   }
 
-  private void openShards(InDoubtList listed, LostCommitExpiry expiry) {
+  private void openShards(InDoubtList listed) {
     inDoubt = listed;
     options.onListed().accept(listed);
     for (Configuration configuration : closed) {
-      String cause =
-          expiry.hasFailed(configuration)
-              ? "its owner stopped answering or restarted"
-              : describeConflict(configuration);
-      if (cause != null) {
-        addFailure(configuration, cause);
-        continue;
-      }
       new StepPoll(
               context,
               Peer.decode(configuration.getRoute().getOwners(0)),
@@ -229,7 +238,7 @@ public final class RevivalSettlement {
   }
 
   private void reportIfFinished() {
-    if (openedShards.size() + failures.size() == closed.size()) {
+    if (openedShards.size() + failures.size() == selected.size()) {
       callback.accept(new RevivalReport(openedShards, failures, inDoubt));
     }
   }

@@ -291,7 +291,7 @@ public final class DecisionOwner {
     Register register = row.getRegister(attemptId);
     if (row.getRecord().getVersion() == 0 && !register.hasChosen()) {
       Decision chosen =
-          Records.commitsTransaction(decision) && isExpiredByRevival(row)
+          Records.commitsTransaction(decision) && isExpiredByRevival(row, attemptId)
               ? decision.toBuilder().setReceipt(AbortedReceipts.EXPIRED).build()
               : decision;
       context.rows().putRegister(row, register.toBuilder().setChosen(chosen).build());
@@ -300,13 +300,14 @@ public final class DecisionOwner {
   }
 
   /**
-   * Returns whether a revival has passed its check for lost writes without the receipt of {@code
-   * row}. A later one would take the shard's own commits for evidence of that ID's write.
+   * Returns whether a revival may have passed its check for lost writes without the receipt of
+   * {@code row}. That check waits only for the attempts that have locked their receipts.
    */
-  private boolean isExpiredByRevival(LiveRow row) {
+  private boolean isExpiredByRevival(LiveRow row, long attemptId) {
     Replica replica = context.replicas().findLatestReplica(row.getPosition());
     return replica != null
-        && !replica.getConfiguration().getPendingRevival().getTakesLostWrites()
+        && (row.getLock(attemptId) == null
+            || !replica.getConfiguration().getPendingRevival().getTakesLostWrites())
         && replica.precedesRevival(Keys.getTransactionId(row.getKey()));
   }
 

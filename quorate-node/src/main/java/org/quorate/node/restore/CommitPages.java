@@ -125,17 +125,21 @@ final class CommitPages {
       return;
     }
     Receipt receipt = NodeStore.parseValue(Receipt.parser(), record.getValue());
-    boolean hasLostWrite = record.getVersion() == LostCommits.EXPIRED_RECEIPT_VERSION;
-    if (!receipt.getAborted() || hasLostWrite) {
-      addEntry(
-          CommitListReply.Entry.newBuilder()
-              .setTransactionId(Keys.getTransactionId(record.getKey()))
-              .setTimestamp(record.getTimestamp())
-              .setAttemptId(record.getWriter())
-              .setFirstWritePosition(receipt.getFirstWritePosition())
-              .setHasLostWrite(hasLostWrite)
-              .build());
+    CommitListReply.Entry entry = createEntry(record, receipt);
+    if (!receipt.getAborted() || entry.getHasLostWrite()) {
+      addEntry(entry);
     }
+  }
+
+  /** Returns the entry of {@code record}, whose value is {@code receipt}. */
+  static CommitListReply.Entry createEntry(Record record, Receipt receipt) {
+    return CommitListReply.Entry.newBuilder()
+        .setTransactionId(Keys.getTransactionId(record.getKey()))
+        .setTimestamp(record.getTimestamp())
+        .setAttemptId(record.getWriter())
+        .setFirstWritePosition(receipt.getFirstWritePosition())
+        .setHasLostWrite(record.getVersion() == LostCommits.EXPIRED_RECEIPT_VERSION)
+        .build();
   }
 
   private void addEntry(ByteString transactionId, ByteString key, long timestamp, long attemptId) {

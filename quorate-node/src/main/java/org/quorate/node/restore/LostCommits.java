@@ -1,13 +1,16 @@
 package org.quorate.node.restore;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
+import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.Region;
@@ -24,7 +27,7 @@ import org.quorate.protocol.wire.ReviveReply.Result;
  * A node's part in expiring the commits whose first write only lost owners had.
  *
  * <p>Invariant: a closed shard neither commits nor folds, so a record with the timestamp of a
- * commit, or a later one, has included that commit's write.
+ * commit, or a later one, has included that commit's write, unless it is from another branch.
  */
 final class LostCommits {
   /** Replaces the committed receipt, which has version 1, in every merge. */
@@ -34,12 +37,13 @@ final class LostCommits {
 
   private LostCommits() {}
 
-  /** Passes each of {@code commits} whose first write the closed {@code shard} lacks. */
+  /** Passes each of {@code commits} whose first write the closed {@code shard} may lack. */
   static Result findLostWrites(
       ShardContext context,
       long shard,
       List<CommitListReply.Entry> commits,
       Consumer<CommitListReply.Entry> onLost) {
+    Replica replica = requireNonNull(context.replicas().findLatestReplica(Shards.getStart(shard)));
     Set<LockedWrite> lockedWrites = new HashSet<>();
     for (LiveRow row :
         context.rows().getPendingRows(Shards.getStart(shard), Shards.getEnd(shard))) {
@@ -57,25 +61,43 @@ final class LostCommits {
           position,
           shard);
       if (!lockedWrites.contains(new LockedWrite(position, commit.getAttemptId()))
-          && readTimestamp(context.rows(), position) < commit.getTimestamp()) {
+          && !Iterables.any(
+              readRecords(context.rows(), position),
+              record -> includesWrite(replica, record, commit))) {
         onLost.accept(commit);
       }
     }
     return Result.DONE;
   }
 
-  /** The attempt stays the receipt's writer, so its remaining locks still end with COMMIT. */
+  /** After a conflict, a receipt in another shard may be from a commit of a discarded branch. */
+  private static boolean includesWrite(
+      Replica replica, Record record, CommitListReply.Entry commit) {
+    long receiptPosition = Keys.computePosition(Keys.getReceiptKey(commit.getTransactionId()));
+    return replica.getConfiguration().getPendingRevival().hasKeptRoute()
+            && !Shards.containsPosition(replica.getShard(), receiptPosition)
+        ? record.getWriter() == commit.getAttemptId()
+        : record.getTimestamp() >= commit.getTimestamp();
+  }
+
+  /**
+   * Gives those of {@code commits} that this node owns an expired receipt, also if it has yet to
+   * learn their outcome. The attempt stays the writer, so its remaining locks end with COMMIT.
+   */
   static Result expireCommits(ShardContext context, List<CommitListReply.Entry> commits) {
     for (CommitListReply.Entry commit : commits) {
       ByteString key = Keys.getReceiptKey(commit.getTransactionId());
       checkArgument(Keys.isReceiptKey(key), "transaction_id has %s bytes", key.size() - 1);
-      Record receipt = context.rows().getRow(key).getRecord();
-      if (receipt.getVersion() > 0 && receipt.getWriter() == commit.getAttemptId()) {
+      Replica replica = context.replicas().findActiveReplica(Keys.computePosition(key));
+      if (replica != null && !replica.isBelowDeleteWatermark(commit.getTransactionId())) {
         context
             .rows()
             .mergeRecord(
-                receipt.toBuilder()
+                Record.newBuilder()
+                    .setKey(key)
                     .setVersion(EXPIRED_RECEIPT_VERSION)
+                    .setTimestamp(commit.getTimestamp())
+                    .setWriter(commit.getAttemptId())
                     .setValue(AbortedReceipts.EXPIRED.toByteString())
                     .build());
       }
@@ -83,13 +105,12 @@ final class LostCommits {
     return Result.DONE;
   }
 
-  /** Returns the timestamp of the record at {@code position}, or 0 if there is none. */
-  private static long readTimestamp(RowStore rows, long position) {
-    LongAccumulator timestamp = new LongAccumulator(Math::max, 0);
+  private static List<Record> readRecords(RowStore rows, long position) {
+    List<Record> records = new ArrayList<>();
     rows.getTable()
         .scanRegion(
             new Region(Region.RECORD_PERIOD, Region.RECORD_PERIOD + 1, position, position + 1),
-            stored -> timestamp.accumulate(stored.parseRecord().getTimestamp()));
-    return timestamp.get();
+            stored -> records.add(stored.parseRecord()));
+    return records;
   }
 }

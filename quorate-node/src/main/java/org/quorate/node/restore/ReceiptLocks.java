@@ -2,11 +2,13 @@ package org.quorate.node.restore;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.function.Predicate;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
@@ -15,7 +17,10 @@ import org.quorate.protocol.wire.ReceiptLockReply;
 import org.quorate.protocol.wire.ReceiptLockRequest;
 import org.quorate.protocol.wire.RouteUpdate;
 
-/** Tells a revival which attempts of a decision shard may still deliver a write. */
+/**
+ * Tells a revival which attempts of a decision shard may still deliver a write, and which of its
+ * commits may have lost one.
+ */
 public final class ReceiptLocks {
   private ReceiptLocks() {}
 
@@ -41,7 +46,26 @@ public final class ReceiptLocks {
     if (replica == null || replica.getStored().hasAccepted()) {
       return;
     }
-    replica.getBarriers().addBarrier(request.getBarrierId());
+    if (!request.hasPage()) {
+      replica.getBarriers().addBarrier(request.getBarrierId());
+      peer.sendReply(
+          sender,
+          message,
+          Message.newBuilder().setReceiptLockReply(listLocks(context, replica, lock -> true)));
+    } else if (replica.isBackfillComplete()) {
+      ReceiptPage page = new ReceiptPage(request.getPage());
+      LostCommits.expireCommits(context, request.getPage().getLostCommitsList());
+      Message.Builder reply =
+          Message.newBuilder()
+              .setReceiptLockReply(
+                  listLocks(context, replica, page::needsCheck)
+                      .setPage(page.readPage(context.rows().getTable(), replica, position)));
+      context.store().sync(() -> peer.sendReply(sender, message, reply));
+    }
+  }
+
+  private static ReceiptLockReply.Builder listLocks(
+      ShardContext context, Replica replica, Predicate<RecordLock> isListed) {
     ReceiptLockReply.Builder reply = ReceiptLockReply.newBuilder().setVoter(replica.getVoter());
     for (LiveRow row :
         context
@@ -49,9 +73,11 @@ public final class ReceiptLocks {
             .getPendingRows(
                 Shards.getStart(replica.getShard()), Shards.getEnd(replica.getShard()))) {
       if (Keys.isReceiptKey(row.getKey())) {
-        row.getLocks().forEach(lock -> reply.addAttemptIds(lock.getAttemptId()));
+        row.getLocks().stream()
+            .filter(isListed)
+            .forEach(lock -> reply.addAttemptIds(lock.getAttemptId()));
       }
     }
-    peer.sendReply(sender, message, Message.newBuilder().setReceiptLockReply(reply));
+    return reply;
   }
 }

@@ -22,7 +22,8 @@ enum CallState {
   VALIDATING,
   /**
    * R9: the call is refused, and commits an aborted receipt before it reports that. If the ID stays
-   * open for a remote function's rerun, it only reads the receipt.
+   * open for a remote function's rerun, it only reads the receipt. So does a call to which one
+   * owner has shown a committed receipt.
    */
   ABORTING,
   FINISHED;

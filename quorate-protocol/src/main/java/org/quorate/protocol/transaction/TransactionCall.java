@@ -336,12 +336,21 @@ final class TransactionCall implements Attempt.Listener {
   @Override
   public void handleOutcome(AttemptOutcome outcome, AttemptFailure failure) {
     attempts.removeAttempt();
-    if (Records.isCommit(outcome.getDecision())) {
+    // A revival expires a commit whose write is lost, and keeps its attempt's COMMIT.
+    if (Records.isCommit(outcome.getDecision())
+        && (refusal != null || !outcome.getReceiptAborted())) {
       recordCommitTimestamp(outcome.getDecision().getCommitTimestamp());
       finishCall(refusal != null ? refusal : new TransactionResult.Committed(id));
     } else if (outcome.hasReceiptAborted()) {
       recordCommitTimestamp(outcome.getReceiptTimestamp());
-      finishWithReceipt(outcome.getReceiptAborted(), outcome.getReceiptFingerprint());
+      if (outcome.getReceiptAborted()) {
+        finishWithReceipt(/* aborted= */ true, outcome.getReceiptFingerprint());
+      } else {
+        delegation.close();
+        discardExecution();
+        endStep(CallState.ABORTING);
+        confirmReceipt(outcome);
+      }
     } else if (outcome.getExpired()) {
       finishCall(new TransactionResult.Expired(id));
     } else if (failure.kind() != Kind.EXPIRED) {
@@ -353,6 +362,24 @@ final class TransactionCall implements Attempt.Listener {
       setOperation(
           FinalReceiptRead.startRead(context, id, body, this::finishWithReceipt, this::finishCall));
     }
+  }
+
+  /** Reads the receipt from a quorum, because one owner may have missed its expiry by a revival. */
+  private void confirmReceipt(AttemptOutcome outcome) {
+    CommittedRead read =
+        CommittedRead.fetchRecord(
+            context,
+            Keys.getReceiptKey(outcome.getTransactionId()),
+            record -> {
+              if (record == null) {
+                confirmReceipt(outcome);
+              } else if (record.getVersion() > 1) {
+                finishCall(new TransactionResult.Expired(id));
+              } else {
+                finishWithReceipt(/* aborted= */ false, outcome.getReceiptFingerprint());
+              }
+            });
+    setOperation(read::close);
   }
 
   private void recordCommitTimestamp(long timestamp) {

@@ -240,7 +240,12 @@ class TransactionCallTest {
       case DENIED -> owners.sendVotes(Vote.Kind.DENIED);
       case EXPIRED_VOTES -> owners.sendVotes(Vote.Kind.EXPIRED);
       case RECOVERED -> owners.sendOutcome(createAbandon());
-      case RECEIPT_COMMITTED -> owners.sendOutcome(createAbandon().setReceiptAborted(false));
+      case RECEIPT_COMMITTED -> {
+        owners.sendOutcome(createAbandon().setReceiptAborted(false));
+        if (script.call.getState() == CallState.ABORTING) {
+          owners.sendRecords(Record.newBuilder().setVersion(1).build());
+        }
+      }
       case RECEIPT_ABORTED -> owners.sendOutcome(createAbandon().setReceiptAborted(true));
       case ID_EXPIRED -> owners.sendOutcome(createAbandon().setExpired(true));
       case VALUES_STORED -> {

@@ -6,6 +6,7 @@ import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.Permission;
@@ -24,13 +24,19 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.revival.InDoubtList;
+import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.revival.RevivalReport;
+import org.quorate.node.state.NodeStore;
+import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveRequest;
-import org.quorate.testing.KnownBugError;
+import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -239,9 +245,6 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
 
   /** The receipt of an earlier release has no {@code first_write_position}. */
   @Test
-  @ExpectedToFail(
-      value = "announced-commit-revived-without-writes",
-      withExceptions = KnownBugError.class)
   void revivalReportsNoCommitOfEarlierReleaseWithoutItsWrites() {
     startCluster(3, createSettings().withoutInvariantChecks());
     SimulatedClient sender = addClient();
@@ -257,8 +260,211 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
 
     Outcome outcome = resolveOutcome(call.id());
     assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
-    KnownBugError.throwIf(outcome == Outcome.COMMITTED);
     assertThat(outcome).isEqualTo(Outcome.EXPIRED);
+  }
+
+  @Test
+  void keepsCommitThatWritesNothing() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    Call call = startCommit(TransactionRequest.newBuilder().expect(KEY, 1).build());
+    assertCommitted(call);
+    runSeconds(1);
+    loseMajority(call.client());
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void revivalWithInviteOfNodeReportsNoCommitWithoutItsWrites() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    Call call = commitBesideSurvivor(addClient(), createBlindPut("7"), Delivery.NOTHING);
+
+    Principal node =
+        new Principal(Principal.Kind.NODE, "laptop", List.of(), 0, Principal.NO_EXPIRY, 0);
+
+    RevivalReport report = cluster.addClient(node).startRecovery().awaitResult();
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+  }
+
+  /** The survivor has a commit from 10 minutes later, so the default list would start after it. */
+  @Test
+  void expiresAndListsCommitBeforePeriodOfList() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    dropMessages(Messages.ELECTION);
+    MessageRule isolation =
+        dropMessages(
+            matchRecipients(nodeC).and(Messages.ANNOUNCEMENT.or(Messages.HEARTBEAT).negate()));
+    Call call = startCommit(createBlindPut("7"));
+    assertCommitted(call);
+    runSeconds(600);
+    dropMessages(matchRecipients(nodeC).and(Messages.FROM_NODE).and(Messages.HEARTBEAT.negate()));
+    isolation.remove();
+    writeRecords(Map.of("later", "1"));
+    assertThat(getStoredRecord(nodeC, "later").getVersion()).isOne();
+    loseMajority(call.client());
+
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
+
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(inDoubt.lostWriteIds()).containsExactly(call.id());
+  }
+
+  @Test
+  void expiresCommitThatClosedShardLearnsAfterCheck() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    List<Envelope> announcements = watchMessages(matchMessage(Message::hasOutcomeAnnouncement));
+    dropMessages(Messages.ANNOUNCEMENT.and(matchRecipients(nodeC)));
+    Call call = commitBesideSurvivor(addClient(), createBlindPut("7"), Delivery.NOTHING);
+    MessageRule openings = dropMessages(matchStep(ReviveRequest.Step.FINISH));
+    PendingResult<RevivalReport> recovery = cluster.addClient().startRecovery();
+    cluster.waitUntil(() -> openings.getMatchCount() > 0, Duration.ofMinutes(2));
+
+    announceToSurvivor(
+        cluster.addClient(), announcements.get(0).message().getOutcomeAnnouncement().toBuilder());
+    openings.remove();
+
+    assertThat(recovery.awaitResult().failures()).isEmpty();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+  }
+
+  /** One decision owner has missed the check, and answers the resolver first. */
+  @Test
+  void ownerThatHasMissedCheckProvesNoCommit() {
+    Call call = loseWriteOfRemoteId();
+    SimulatedNode staleOwner = decisionOwners.get(0);
+    dropMessages(
+        matchRecipients(staleOwner)
+            .and(matchMessage(Message::hasReceiptLockRequest).or(Messages.FROM_NODE))
+            .and(Messages.HEARTBEAT.negate()));
+    recoverShards();
+    SimulatedClient resolver = addClient();
+    dropMessages(
+        Messages.matchSenders(resolver)
+            .and(Messages.LOCK_REQUEST.or(Messages.REGISTER_REQUEST))
+            .and(matchRecipients(staleOwner).negate()));
+    assertThat(getStoredRecord(staleOwner, getReceiptKey(call.id())).getVersion()).isOne();
+
+    assertThat(resolver.startResolveOutcome(call.id()).awaitResult()).isEqualTo(Outcome.EXPIRED);
+  }
+
+  @Test
+  void shardStaysClosedUntilQuorumOfEachShardHasCheckedItsReceipts() {
+    Call call = loseWriteOfRemoteId();
+    MessageRule requests =
+        dropMessages(
+            matchRecipients(decisionOwners.subList(0, 4))
+                .and(
+                    matchMessage(
+                        message ->
+                            message.getReceiptLockRequest().getBarrierId() == 0
+                                && (message.hasReceiptLockRequest()
+                                    || message.hasCommitListRequest()))));
+
+    RevivalReport report = cluster.addClient().startRecovery().awaitResult();
+
+    assertThat(report.failures()).isNotEmpty().allMatch(text -> text.contains("stays closed"));
+    requests.remove();
+    recoverShards();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+  }
+
+  /** The coordinator learns its attempt's COMMIT only after the revival. */
+  @Test
+  void coordinatorReportsNoCommitThatRevivalHasExpired() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    TransactionId id = createRemoteId(client);
+    Partition partition = cluster.isolatePeers(keyOwners.subList(4, 7));
+    MessageRule outcomes =
+        dropMessages(matchRecipients(client).and(Messages.OUTCOME.or(Messages.REGISTER_REPLY)));
+    client.setTimeout(Duration.ofMinutes(5));
+    PendingResult<TransactionResult> result = client.startCommit(id, createBlindPut("7"));
+    waitUntil(() -> getStoredRecord(decisionOwners.get(0), getReceiptKey(id)).getVersion() > 0);
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    partition.heal();
+    runSeconds(15);
+    recoverShards();
+    runSeconds(1);
+
+    outcomes.remove();
+
+    assertThat(result.awaitResult()).isInstanceOf(TransactionResult.Expired.class);
+  }
+
+  @Test
+  void expiresLostCommitsOnEveryPageOfReceipts() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    TransactionId lastId = installOldOutcomes(5_000);
+    loseMajority(addClient());
+
+    recoverShards();
+
+    assertThat(resolveOutcome(lastId)).isEqualTo(Outcome.EXPIRED);
+    assertThat(
+            nodeC.getStorage().getVisibleEntries().entrySet().stream()
+                .filter(entry -> NodeStore.Table.OUTCOMES.containsKey(entry.getKey()))
+                .map(entry -> RecordCodec.decodeRecord(entry.getKey(), entry.getValue())))
+        .filteredOn(receipt -> receipt.getVersion() == 2)
+        .hasSize(5_000);
+  }
+
+  /** The survivors have a later version of the key, as another branch would have written it. */
+  @Test
+  void laterWriteOfKeptBranchProvesNoWriteOfDiscardedBranch() {
+    Call call = loseWriteOfRemoteId();
+    Record kept =
+        getStoredRecord(keyOwners.get(4), KEY).toBuilder()
+            .setVersion(2)
+            .setWriter(1)
+            .setTimestamp(
+                getStoredRecord(decisionOwners.get(0), getReceiptKey(call.id())).getTimestamp() + 1)
+            .build();
+    installRecords(List.of(kept));
+    SimulatedClient operator = cluster.addClient();
+
+    for (RevivalPlan plan : RevivalPlan.createPlans(operator.getNetworkStatus())) {
+      Configuration.Builder configuration = plan.configuration().toBuilder();
+      configuration.setPendingRevival(
+          configuration.getPendingRevival().toBuilder()
+              .setKeptRoute(requireNonNull(plan.lostRoute()).wire()));
+      assertThat(
+              operator
+                  .startRevival(
+                      new RevivalPlan(
+                          configuration.build(),
+                          plan.lostRoute(),
+                          plan.missingOwners(),
+                          plan.survivors(),
+                          plan.divergedPeers(),
+                          plan.hasOnlyFormerOwners(),
+                          plan.isNetworkKnown()))
+                  .awaitResult())
+          .isEqualTo(ReviveReply.Result.DONE);
+    }
+
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+  }
+
+  /**
+   * Commits a put whose receipt is in a healthy shard, and loses the owners that have its write.
+   */
+  private Call loseWriteOfRemoteId() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    Partition partition = cluster.isolatePeers(keyOwners.subList(4, 7));
+    Call call = startCommit(client, createRemoteId(client), createBlindPut("7"));
+    assertCommitted(call);
+    runSeconds(1);
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    partition.heal();
+    runSeconds(15);
+    return call;
   }
 
   /** Sends {@code outcome} to C, with the receipt key as its only entry. */

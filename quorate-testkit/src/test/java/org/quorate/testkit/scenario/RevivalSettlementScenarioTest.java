@@ -232,7 +232,7 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
   }
 
   @Test
-  void opensBesideShardWithoutQuorumOnlyOnRequestAndKeepsItsLocks() {
+  void staysClosedBesideShardWithoutQuorumAndKeepsItsLocks() {
     startShardedCluster(createSettings());
     MessageRule outcomes = dropMessages(Messages.OUTCOME.and(matchRecipients(keyOwners)));
     assertCommitted(startReadLockedTransfer(addClient(), KEY));
@@ -252,18 +252,15 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
         .contains("stays closed", "has no quorum");
     assertUnreadable(operator);
 
+    decisionOwners.forEach(SimulatedNode::resume);
+    runSeconds(60);
+
     RevivalReport report =
-        operator
-            .startSettlement(
-                new RevivalSettlement.Options(
-                    shard -> true, /* skipsBarrier= */ true, null, list -> {}))
-            .awaitResult();
+        operator.startSettlement(RevivalSettlement.Options.DEFAULT).awaitResult();
 
     assertThat(report.openedShards()).containsExactly(plan.getShard());
     assertThat(operator.readSnapshot(List.of(findUnwrittenKey())).values())
         .containsExactly(new VersionedValue(getFloor(), null));
-    decisionOwners.forEach(SimulatedNode::resume);
-    runSeconds(60);
     assertThat(cluster.readRecords(List.of(KEY, otherKey)))
         .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
   }

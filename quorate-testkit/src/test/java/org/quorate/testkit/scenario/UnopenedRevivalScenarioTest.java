@@ -112,7 +112,7 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
                     .test(envelope));
     endFault(Fault.CRASH, survivors);
 
-    var options = new RevivalSettlement.Options(shard -> true, true, null, unused -> {});
+    var options = RevivalSettlement.Options.DEFAULT;
     var report = cluster.addClient().startSettlement(options).awaitResult();
     var ownerReport = addClientOf(survivors.get(0)).startSettlement(options).awaitResult();
 

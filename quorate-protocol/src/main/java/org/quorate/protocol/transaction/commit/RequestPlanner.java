@@ -22,6 +22,7 @@ import org.quorate.api.Write;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Receipt;
@@ -194,7 +195,9 @@ public final class RequestPlanner {
     Set<String> keys = request.getWrites().keySet();
     return Receipt.newBuilder()
         .setFirstWritePosition(
-            keys.isEmpty() ? 0 : routes.computePosition(Keys.encodeKey(Collections.min(keys))));
+            keys.isEmpty()
+                ? Shards.POSITION_LIMIT
+                : routes.computePosition(Keys.encodeKey(Collections.min(keys))));
   }
 
   /** Returns the change that writes {@code receipt}. */
