@@ -12,7 +12,6 @@ import {
   waitForBackoff,
 } from "./http.js";
 import { runUnnested } from "./nesting.js";
-import { runExclusively } from "./stream-slots.js";
 import { createConflict, Execution, findChangedKey, type Transaction } from "./transaction.js";
 import type {
   ChangeOptions,
@@ -26,6 +25,7 @@ import type {
   TransactionResult,
   VersionedValue,
 } from "./types.js";
+import { UnknownIdResolver } from "./unknown-ids.js";
 import { Watches, type WatchOptions } from "./watch.js";
 import {
   type ChangePageJson,
@@ -38,6 +38,7 @@ import {
 } from "./wire.js";
 
 const MAX_RESERVE_MS = 4_000;
+const BACKGROUND_TIMEOUT_MS = 5_000;
 
 export interface RunOptions {
   /**
@@ -76,6 +77,11 @@ export class QuorateClient {
   readonly #http: Http;
   readonly #watches: Watches;
   readonly #timeoutMs: number;
+  readonly #unknownIds = new UnknownIdResolver(async (id) => {
+    const deadline = performance.now() + BACKGROUND_TIMEOUT_MS;
+    const request = addTimeout(createResolution(id), deadline);
+    return (await this.#http.fetchJson<{ outcome: Outcome }>(request, deadline)).outcome;
+  });
 
   constructor(options: ClientOptions) {
     this.#http = new Http(options);
@@ -150,7 +156,10 @@ export class QuorateClient {
    * `GenerationChangedError` with a `transactionId`.
    */
   commit(id: string, request: TransactionRequest): Promise<TransactionResult> {
-    return runUnnested(() => this.#commit(id, request, this.#computeDeadline()));
+    return this.#runCall(() => {
+      this.#unknownIds.removeId(id);
+      return this.#commit(id, request, this.#computeDeadline());
+    });
   }
 
   /**
@@ -162,7 +171,13 @@ export class QuorateClient {
     body: (transaction: Transaction) => void | Promise<void>,
     options: RunOptions = {},
   ): Promise<TransactionResult> {
-    return runUnnested(() => this.#runFunction(body, { ...options }));
+    return this.#runCall(() => this.#runFunction(body, { ...options }));
+  }
+
+  async #runCall(call: () => Promise<TransactionResult>): Promise<TransactionResult> {
+    const result = await runUnnested(call);
+    this.#unknownIds.recordResult(result);
+    return result;
   }
 
   async #runFunction(
@@ -188,7 +203,13 @@ export class QuorateClient {
         () => this.#readTime(deadline),
       );
       const ending = execution.runFunction(body).finally(() => timer.endInterval());
-      const result = await this.#finishExecution(execution, ending, options, deadline, locks);
+      const result = await this.#finishExecution(
+        execution,
+        ending,
+        options,
+        deadline,
+        locks,
+      ).finally(() => currentLocks?.endTurn());
       if (result.outcome !== "refused" || result.reason !== "conflict" || !execution.canRerun()) {
         return result;
       }
@@ -370,20 +391,12 @@ export class QuorateClient {
     deadline: number,
     locks: FunctionLocks,
   ): Promise<Snapshot | undefined> {
-    const fetchAnswer = (isLocked: boolean) => {
-      const plainRequest = encodeKeyRequest("snapshot", keys);
-      const request = isLocked ? locks.addLockParameters(plainRequest) : plainRequest;
-      return retryUntil(deadline, () =>
-        this.#http.fetchJson<SnapshotJson>(
-          addTimeout(locks.addHolder(request), deadline),
-          deadline,
-        ),
-      );
-    };
-    // A holder of locks must not queue behind a read that waits for them.
-    const answer = await (locks.hasHolder()
-      ? fetchAnswer(true)
-      : runExclusively(this.#http.getBaseUrl().origin, fetchAnswer)
+    const plainRequest = encodeKeyRequest("snapshot", keys);
+    const request = (await locks.waitForTurn(this.#http.getBaseUrl().origin))
+      ? locks.addLockParameters(plainRequest)
+      : plainRequest;
+    const answer = await retryUntil(deadline, () =>
+      this.#http.fetchJson<SnapshotJson>(addTimeout(locks.addHolder(request), deadline), deadline),
     ).catch(throwIfPermanent);
     if (!answer) {
       return undefined;

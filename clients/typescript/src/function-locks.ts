@@ -1,6 +1,7 @@
 // The read locks that a gateway holds for the rerun of a transaction function.
 
 import { addParameter } from "./http.js";
+import { acquireTurn } from "./stream-slots.js";
 import type { HttpRequest } from "./wire.js";
 
 const MAX_CALL_TAG = 2 ** 23 - 1;
@@ -51,6 +52,7 @@ export class FunctionLocks {
   readonly callTag = createCallTag();
   #holder: string | undefined;
   #holdDeadline = 0;
+  #turn?: Promise<(() => void) | undefined>;
 
   constructor(
     readonly id: string,
@@ -66,9 +68,16 @@ export class FunctionLocks {
     );
   }
 
-  /** Returns whether a gateway has granted the latest read its locks. */
-  hasHolder(): boolean {
-    return this.#holder !== undefined;
+  /** Returns whether the execution may lock its reads. Only its first read waits for that. */
+  async waitForTurn(origin: string): Promise<boolean> {
+    this.#turn ??= acquireTurn(origin);
+    return (await this.#turn) !== undefined;
+  }
+
+  /** Lets the next execution lock its reads. A later read of this one takes no new turn. */
+  endTurn(): void {
+    void this.#turn?.then((endTurn) => endTurn?.());
+    this.#turn = Promise.resolve(undefined);
   }
 
   /** Notes the gateway that has the locks now, if any. */

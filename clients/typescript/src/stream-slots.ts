@@ -4,7 +4,7 @@
 /** Leaves two connections to the other requests. */
 const MAX_STREAM_COUNT = 4;
 
-const isBrowser = "document" in globalThis || "WorkerGlobalScope" in globalThis;
+export const isBrowser = "document" in globalThis || "WorkerGlobalScope" in globalThis;
 
 /** The names of the slots that this page holds. */
 const heldSlots = new Set<string>();
@@ -66,37 +66,42 @@ export async function reserveStream(origin: string): Promise<(() => void) | unde
   return undefined;
 }
 
-/** An exclusive request may wait for a lost shard, which must not stop the functions of other keys. */
+/** A turn may wait for a lost shard, which must not stop the functions of other keys. */
 const MAX_TURN_WAIT_MS = 5_000;
 
-/** Settles when the latest exclusive request of this page has ended. */
+/** Settles when the latest turn of this page has ended. */
 let latestTurn: Promise<unknown> = Promise.resolve();
 
+/** The names of the turns that this page has now. */
+const heldTurns = new Set<string>();
+
 /**
- * Runs `request` after all others like it at `origin`, and passes whether it may wait for a lock. Several
- * such requests would leave no connection for the commit that ends the lock.
+ * Waits until no other execution locks reads at `origin`. Several would leave no connection for the
+ * commit that ends the locks. Returns the function that ends the turn, or nothing if the execution
+ * has to read without locks.
  */
-export async function runExclusively<T>(
-  origin: string,
-  request: (isExclusive: boolean) => Promise<T>,
-): Promise<T> {
+export async function acquireTurn(origin: string): Promise<(() => void) | undefined> {
   if (!isBrowser || multiplexedOrigins.has(origin)) {
-    return request(true);
+    return () => {};
   }
   observeProtocol(origin);
+  const name = `quorate locked read at ${origin}`;
   const signal = AbortSignal.timeout(MAX_TURN_WAIT_MS);
-  let result: Promise<T> | undefined;
-  const takeTurn = () => {
-    result = signal.aborted ? undefined : request(true);
-    return Promise.allSettled([result]);
-  };
-  const turn = navigator.locks
-    ? navigator.locks.request(`quorate locked read at ${origin}`, { signal }, takeTurn)
-    : latestTurn.then(takeTurn);
-  latestTurn = turn.catch(() => {});
-  await Promise.race([
-    latestTurn,
-    new Promise((resolve) => signal.addEventListener("abort", resolve)),
-  ]);
-  return result ?? request(false);
+  const endTurn = await new Promise<(() => void) | undefined>((resolve) => {
+    const holdTurn = async () => {
+      if (!signal.aborted) {
+        heldTurns.add(name);
+        await new Promise<void>((release) => resolve(release));
+        heldTurns.delete(name);
+      }
+    };
+    const turn = navigator.locks?.request(name, { signal }, holdTurn) ?? latestTurn.then(holdTurn);
+    latestTurn = turn.catch(() => {});
+    signal.addEventListener("abort", () => resolve(undefined));
+  });
+  if (!endTurn && !heldTurns.has(name)) {
+    // The tab that has the turn may be frozen, and would keep it for good.
+    await navigator.locks?.request(name, { steal: true }, () => {}).catch(() => {});
+  }
+  return endTurn;
 }

@@ -3,7 +3,7 @@ import { AsyncResource } from "node:async_hooks";
 import { createHash } from "node:crypto";
 import { EventEmitter, once } from "node:events";
 import { after, before, describe, test } from "node:test";
-import { setImmediate } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { computeKeyDigest, type Snapshot, type Transaction } from "../src/index.js";
 import { testKnownBug } from "./known-bug.js";
 import { stopService, TestNetwork } from "./network.js";
@@ -170,6 +170,33 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
 
     await assert.rejects(network.createClient().runTransaction(bookTools), /await each/);
     assert.deepEqual(await readValues("rake", "fee"), [null, null]);
+  });
+
+  for (const ending of ["writes", "throws"]) {
+    test(`commits nothing if an unawaited callback ${ending} after another call`, async () => {
+      const result = network.createClient().runTransaction((transaction) => {
+        ["trowel"].forEach(async (tool) => {
+          await sleep(500);
+          assert.equal(ending, "writes");
+          transaction.put(tool, "ada");
+        });
+        transaction.put("trowel/fee", "40");
+      });
+
+      await assert.rejects(result, /await each/);
+      assert.deepEqual(await readValues("trowel", "trowel/fee"), [null, null]);
+    });
+  }
+
+  test("commits a function whose unawaited callbacks do not use the transaction", async () => {
+    const result = await network.createClient().runTransaction(async (transaction) => {
+      void (async () => await sleep(20))();
+      void (async () => await new Promise(() => {}))();
+      await Promise.race([transaction.get("shears"), new Promise(() => {})]);
+      transaction.put("shears", "ada");
+    });
+
+    assert.equal(result.outcome, "committed");
   });
 
   testKnownBug(

@@ -158,6 +158,79 @@ describe("a web app on another origin", { timeout: 300_000 }, () => {
     assert.equal(outcome, "committed");
   });
 
+  test("locks the reads of one function at a time, until its commit", async () => {
+    const app = await openApp(allowedOrigin, { url: String(url[0]), invite, timeoutMs: 120_000 });
+
+    const maxLockingCount = await app.evaluate(async (client) => {
+      const send = fetch;
+      const lockingIds = new Set<string>();
+      let maxCount = 0;
+      globalThis.fetch = async (target, init) => {
+        const { pathname, searchParams } = new URL(String(target));
+        if (init?.method === "PUT" && !searchParams.has("function")) {
+          return Response.json({ outcome: "refused", reason: "conflict" }, { status: 409 });
+        }
+        const id = searchParams.get("transaction");
+        maxCount = Math.max(maxCount, id ? lockingIds.add(id).size : 0);
+        const response = await send(target, init);
+        lockingIds.delete(pathname.split("/")[3] ?? "");
+        return response;
+      };
+      let startedCount = 0;
+      let onAllStarted = () => {};
+      const allStarted = new Promise<void>((resolve) => {
+        onAllStarted = resolve;
+      });
+      const runFunction = (name: string) =>
+        client.runTransaction(async (transaction) => {
+          // The third and fourth executions are the reruns.
+          if (++startedCount === 4) {
+            onAllStarted();
+          } else if (startedCount === 3) {
+            await allStarted;
+          }
+          await transaction.get(`calendar/${name}/1`);
+          await transaction.get(`calendar/${name}/2`);
+        });
+      await Promise.all([runFunction("saw"), runFunction("axe")]);
+      return maxCount;
+    });
+
+    assert.equal(maxLockingCount, 1);
+  });
+
+  test("takes the turn for locked reads from a tab that never ends it", async () => {
+    const context = await browser.newContext();
+    const options = { url: String(url[0]), invite, timeoutMs: 60_000 };
+    const lockName = `quorate locked read at ${new URL(options.url).origin}`;
+    const frozenApp = await openApp(allowedOrigin, options, context);
+    await frozenApp.evaluate(
+      (_, name) =>
+        new Promise((onHeld) => {
+          navigator.locks.request(name, () => new Promise(() => onHeld(true))).catch(() => {});
+        }),
+      lockName,
+    );
+    const app = await openApp(allowedOrigin, options, context);
+
+    const { outcome, heldLocks } = await app.evaluate(async (client) => {
+      const send = fetch;
+      const conflict = { outcome: "refused", reason: "conflict" };
+      let commitCount = 0;
+      globalThis.fetch = async (target, init) =>
+        init?.method === "PUT" && ++commitCount === 1
+          ? Response.json(conflict, { status: 409 })
+          : send(target, init);
+      const result = await client.runTransaction(async (transaction) => {
+        await transaction.get("calendar/thawed");
+      });
+      return { outcome: result.outcome, heldLocks: (await navigator.locks.query()).held };
+    });
+
+    assert.equal(outcome, "committed");
+    assert.deepEqual(heldLocks, []);
+  });
+
   test("is blocked if its origin is not listed", async () => {
     const app = await openApp(`http://127.0.0.1:${appPort}`, { url, invite, timeoutMs: 3_000 });
 

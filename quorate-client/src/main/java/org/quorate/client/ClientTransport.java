@@ -194,6 +194,11 @@ public interface ClientTransport {
   /** Ends each running call as unanswered once it fails or is slow, so that it can move. */
   default void stopRetries() {}
 
+  /** Returns whether the transport itself aborts the ID of a call that has ended as unknown. */
+  default boolean abortsUnknownIds() {
+    return false;
+  }
+
   /** Returns {@code problem}, and the error with which a gateway has last answered, if any. */
   default String appendGatewayError(String problem) {
     return problem;

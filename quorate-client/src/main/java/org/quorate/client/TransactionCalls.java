@@ -27,16 +27,19 @@ final class TransactionCalls {
 
   private final ClientTransport transport;
   private final @Nullable TransactionOutbox outbox;
+  private final UnknownIdResolver unknownIds;
   private final long timeoutMillis;
   private final @Nullable Consumer<TransactionTimings> timingListener;
 
   TransactionCalls(
       ClientTransport transport,
       @Nullable TransactionOutbox outbox,
+      UnknownIdResolver unknownIds,
       long timeoutMillis,
       @Nullable Consumer<TransactionTimings> timingListener) {
     this.transport = transport;
     this.outbox = outbox;
+    this.unknownIds = unknownIds;
     this.timeoutMillis = timeoutMillis;
     this.timingListener = timingListener;
   }
@@ -59,9 +62,12 @@ final class TransactionCalls {
     return () -> {
       if (id != null) {
         runner.startCall(ImmutableList.of());
+        unknownIds.removeId(id);
       }
-      return runner.interpretResult(
-          recordResult(runner::runTransaction, id, timings, runner::getRemainingMillis));
+      TransactionResult result =
+          recordResult(runner::runTransaction, id, timings, runner::getRemainingMillis);
+      unknownIds.recordResult(result);
+      return runner.interpretResult(result);
     };
   }
 
@@ -174,11 +180,13 @@ final class TransactionCalls {
       TransactionId id, TransactionRequest request, TimingRecorder timings, long remainingMillis) {
     WaitingFunctions functions = WaitingFunctions.INSTANCE;
     long startSequence = functions.drawSequence();
+    unknownIds.removeId(id);
     return transport
         .startCommit(id, transport.createCallTag(), request, timings, remainingMillis)
         .thenApply(
             result -> {
               functions.recordResult(transport, startSequence, listKeys(request), result);
+              unknownIds.recordResult(result);
               return result;
             });
   }

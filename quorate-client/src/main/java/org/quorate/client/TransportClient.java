@@ -43,6 +43,7 @@ public abstract class TransportClient implements RecordClient {
   private final ClientOptions options;
   private final AsyncCalls asyncCalls;
   private final @Nullable TransactionOutbox outbox;
+  private final UnknownIdResolver unknownIds;
   private final TransactionCalls calls;
 
   /** Opens the outbox, and closes {@code transport} if that fails. */
@@ -51,7 +52,8 @@ public abstract class TransportClient implements RecordClient {
         transport,
         options,
         new AsyncCalls(options.maxAsyncCallCount()),
-        openOutbox(transport, options));
+        openOutbox(transport, options),
+        new UnknownIdResolver(transport));
   }
 
   /** Creates a client that prefers UDP, and uses {@code fallback} while no node answers. */
@@ -66,19 +68,24 @@ public abstract class TransportClient implements RecordClient {
         original.transport,
         original.options.withTimeout(timeout),
         original.asyncCalls,
-        original.outbox);
+        original.outbox,
+        original.unknownIds);
   }
 
   private TransportClient(
       ClientTransport transport,
       ClientOptions options,
       AsyncCalls asyncCalls,
-      @Nullable TransactionOutbox outbox) {
+      @Nullable TransactionOutbox outbox,
+      UnknownIdResolver unknownIds) {
+    this.unknownIds = unknownIds;
     this.transport = transport;
     this.options = options;
     this.asyncCalls = asyncCalls;
     this.outbox = outbox;
-    calls = new TransactionCalls(transport, outbox, getTimeoutMillis(), options.timingListener());
+    calls =
+        new TransactionCalls(
+            transport, outbox, unknownIds, getTimeoutMillis(), options.timingListener());
   }
 
   private static @Nullable TransactionOutbox openOutbox(

@@ -208,6 +208,11 @@ final class UdpTransport implements ClientTransport {
   }
 
   @Override
+  public boolean abortsUnknownIds() {
+    return true;
+  }
+
+  @Override
   public FunctionCall startFunction(
       TransactionId id,
       int callTag,
