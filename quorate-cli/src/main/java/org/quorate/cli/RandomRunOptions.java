@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 
 /** The random fault runs of {@code quorate simulate}. */
 final class RandomRunOptions {
-  private static final String DEFAULT_SEED_RANGE = "1..100";
+  private static final String DEFAULT_SEED_RANGE = "1001..1100";
   private static final Pattern SEED_RANGE = Pattern.compile("(\\d{1,18})\\.\\.(\\d{1,18})");
   private static final int MAX_THREAD_COUNT = 1_024;
   private static final int PROGRESS_SEED_COUNT = 1_000;

@@ -207,10 +207,14 @@ public final class SimulatedCluster {
     return nodes.stream().filter(SimulatedNode::isRunning).toList();
   }
 
-  /** Returns the number of running nodes, with a node and its clones counted once. */
-  public int countRunningIdentities() {
-    return Set.copyOf(Lists.transform(getRunningNodes(), node -> node.getHost().getPublicKey()))
-        .size();
+  /** Returns the number of machines with a running node. A node and its clones count once. */
+  public int countRunningMachines() {
+    return countMachines(getRunningNodes());
+  }
+
+  /** Returns the number of machines that {@code nodes} are on. */
+  public static int countMachines(List<SimulatedNode> nodes) {
+    return Set.copyOf(Lists.transform(nodes, SimulatedNode::getMachineId)).size();
   }
 
   /** Returns every client that was ever added. */
@@ -320,9 +324,7 @@ public final class SimulatedCluster {
         queue.getEventCount(),
         shards.getEntries().size(),
         shards.getEntries().stream().filter(ShardMap.Entry::atTarget).count());
-    int machineCount =
-        Set.copyOf(Lists.transform(getRunningNodes(), SimulatedNode::getMachineId)).size();
-    int ownerCount = Math.min(Shards.OWNER_COUNT, (machineCount - 1) | 1);
+    int ownerCount = Math.min(Shards.OWNER_COUNT, (countRunningMachines() - 1) | 1);
     return shards.isFullyReplicated(ownerCount)
         && shards.getEntries().stream().allMatch(ShardMap.Entry::atTarget);
   }

@@ -362,7 +362,7 @@ class RevivalTest {
 
   /** A configuration of 7 owners never shrinks, so a small network needs replacements. */
   private void replaceLostNodes() {
-    cluster.addNodes(Math.max(0, owners.size() - cluster.countRunningIdentities()));
+    cluster.addNodes(Math.max(0, owners.size() - cluster.countRunningMachines()));
     cluster.waitUntilSettled();
   }
 

@@ -9,7 +9,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -22,8 +25,14 @@ import org.quorate.testkit.simulation.SimulatedCluster;
 
 /** Random transactions of every kind of lock. Each appends its own token to each of its keys. */
 final class LedgerLoad {
+  /** {@code callStarter} starts another call of the same transaction. */
   record Entry(
-      TransactionId id, String token, List<String> keys, PendingResult<TransactionResult> result) {}
+      TransactionId id,
+      String token,
+      List<String> keys,
+      String readOnlyKey,
+      PendingResult<TransactionResult> result,
+      Function<SimulatedClient, PendingResult<TransactionResult>> callStarter) {}
 
   record Snapshot(long startMicros, long endMicros, Map<String, VersionedValue> records) {}
 
@@ -41,10 +50,19 @@ final class LedgerLoad {
   LedgerLoad(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.random = cluster.createRandom();
+    cluster.getRecorder().declareLedgers("ledger/");
+    cluster.getRecorder().declareLedgers("new/");
   }
 
   void setClients(List<SimulatedClient> clients) {
     this.clients = clients;
+  }
+
+  /** Returns the keys that a transaction writes. */
+  Set<String> listKeys() {
+    Set<String> keys = new TreeSet<>();
+    entries.forEach(entry -> keys.addAll(entry.keys()));
+    return keys;
   }
 
   /** Starts {@code count} transactions, each within {@code maxIntervalMillis} of the last. */
@@ -82,27 +100,31 @@ final class LedgerLoad {
     Collections.shuffle(shuffled, random);
     // Two transactions compete for each key without a row.
     List<String> keys = List.of(shuffled.get(0), shuffled.get(1), "new/" + tokenCount / 2);
-    Consumer<PendingResult<TransactionResult>> onStart =
-        result -> entries.add(new Entry(id, token, keys, result));
+    String readOnlyKey = random.nextBoolean() ? shuffled.get(2) : "new/" + (tokenCount / 2 + 1);
+    Consumer<Function<SimulatedClient, PendingResult<TransactionResult>>> startCall =
+        starter ->
+            entries.add(new Entry(id, token, keys, readOnlyKey, starter.apply(client), starter));
     TransactionRequest.Builder request = TransactionRequest.newBuilder();
     List<String> readKeys = new ArrayList<>(keys);
-    readKeys.add(random.nextBoolean() ? shuffled.get(2) : "new/" + (tokenCount / 2 + 1));
+    readKeys.add(readOnlyKey);
     switch (random.nextInt(3)) {
       case 0 -> {
         keys.forEach(key -> request.append(key, token));
-        onStart.accept(client.startCommit(id, request.build()));
+        startCall.accept(caller -> caller.startCommit(id, request.build()));
       }
       case 1 ->
-          onStart.accept(
-              client.startTransaction(
-                  id,
-                  transaction ->
-                      transaction.read(
-                          readKeys,
-                          records ->
-                              transaction.commit(
-                                  putTokens(TransactionRequest.newBuilder(), keys, records, token)),
-                          () -> {})));
+          startCall.accept(
+              caller ->
+                  caller.startTransaction(
+                      id,
+                      transaction ->
+                          transaction.read(
+                              readKeys,
+                              records ->
+                                  transaction.commit(
+                                      putTokens(
+                                          TransactionRequest.newBuilder(), keys, records, token)),
+                              () -> {})));
       default ->
           readSnapshot(
               client,
@@ -110,7 +132,8 @@ final class LedgerLoad {
               records -> {
                 records.forEach(
                     (key, record) -> request.expect(key, chooseExpectedVersion(record)));
-                onStart.accept(client.startCommit(id, putTokens(request, keys, records, token)));
+                TransactionRequest puts = putTokens(request, keys, records, token);
+                startCall.accept(caller -> caller.startCommit(id, puts));
               });
     }
   }

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
@@ -18,9 +19,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -55,6 +57,7 @@ import org.quorate.testkit.simulation.network.Envelope;
  */
 class RandomRevivalTest extends Scenario {
   private static final int AUDIT_KEY_COUNT = 50;
+  private static final int ORPHAN_COUNT = 4;
 
   /** The writes and receipts that only lost owners had. No revival can keep those. */
   private final SetMultimap<TransactionId, ByteString> lostKeys = HashMultimap.create();
@@ -62,14 +65,26 @@ class RandomRevivalTest extends Scenario {
   /** The IDs whose decision shard was revived from owners of which none had the outcome. */
   private final Set<TransactionId> lostOutcomeIds = new HashSet<>();
 
+  /** The keys whose version a reader has raised, or may raise, at lost owners only. */
+  private final Set<String> lostReadKeys = new HashSet<>();
+
   private final Set<ByteString> listedIds = new HashSet<>();
   private final Set<TransactionId> expiredCommitIds = new HashSet<>();
+
+  /** The IDs with a COMMIT at some owner when their decision shard lost the outcome. */
+  private final Set<TransactionId> lostCommitIds = new HashSet<>();
+
   private Random random;
   private LedgerLoad load;
+  private boolean carriesWrites;
 
   static LongStream listSeeds() {
     long first = Long.getLong("quorate.firstRevivalSeed", 1);
     return LongStream.range(first, first + Long.getLong("quorate.revivalSeedCount", 12));
+  }
+
+  static LongStream listCarriedSeeds() {
+    return listSeeds().limit(Long.getLong("quorate.revivalSeedCount", 6));
   }
 
   @ParameterizedTest
@@ -82,6 +97,14 @@ class RandomRevivalTest extends Scenario {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void commitsNoBrokenAttemptBesideSurvivingRival(long seed) {
+    runRevivals(seed, /* losesBreaks= */ true);
+  }
+
+  /** The orphans have the proposals of an earlier release, which carry their writes. */
+  @ParameterizedTest
+  @MethodSource("listCarriedSeeds")
+  void commitsNoBrokenCarriedProposalBesideSurvivingRival(long seed) {
+    carriesWrites = true;
     runRevivals(seed, /* losesBreaks= */ true);
   }
 
@@ -113,6 +136,28 @@ class RandomRevivalTest extends Scenario {
     }
     load.entries.forEach(entry -> checkEntry(entry, records));
     load.snapshots.forEach(first -> load.snapshots.forEach(second -> checkVersions(first, second)));
+    checkSurvivingHistory(records);
+  }
+
+  /** Checks the history of the keys that have lost no write, and of the IDs with their outcome. */
+  private void checkSurvivingHistory(Map<String, VersionedValue> records) {
+    Set<String> keys = new HashSet<>(lostReadKeys);
+    Set<UUID> ids = new HashSet<>();
+    for (LedgerLoad.Entry entry : load.entries) {
+      boolean isLostCommit =
+          expiredCommitIds.contains(entry.id()) || lostCommitIds.contains(entry.id());
+      if (isLostCommit) {
+        ids.add(entry.id().uuid());
+        keys.add(entry.readOnlyKey());
+      }
+      for (String key : entry.keys()) {
+        if ((isLostCommit || lostKeys.containsEntry(entry.id(), Keys.encodeKey(key)))
+            && !LedgerLoad.getText(records, key).contains(entry.token())) {
+          keys.add(key);
+        }
+      }
+    }
+    cluster.checkHistory(new HistoryProjection(keys, ids)::projectHistory);
   }
 
   private void loseAndReviveMajority(boolean losesBreaks) {
@@ -137,6 +182,7 @@ class RandomRevivalTest extends Scenario {
     load.runTransactions(random.nextInt(15), 100);
     List<SimulatedNode> lostOwners = owners.subList(0, lostCount);
     load.entries.forEach(entry -> recordLostKeys(shards, lostOwners, entry));
+    load.entries.forEach(entry -> recordLostRead(shards, lostOwners, entry));
     lostOwners.forEach(SimulatedNode::crash);
     clients.subList(0, 2).forEach(SimulatedClient::crash);
     clients.subList(2, 4).forEach(SimulatedClient::pause);
@@ -167,12 +213,15 @@ class RandomRevivalTest extends Scenario {
             message ->
                 message.getLockRequest().getEntriesList().stream()
                     .anyMatch(entry -> entry.getMode() == LockRequest.Mode.UPGRADE));
+    if (carriesWrites) {
+      CarriedProposal.replaceNextProposals(cluster, ORPHAN_COUNT);
+    }
     Set<Long> orphanIds = new HashSet<>();
     Predicate<Envelope> isOrphan =
         envelope -> {
           long attemptId = envelope.message().getLockRequest().getAttemptId();
           return orphanIds.contains(attemptId)
-              || (orphanIds.size() < 4 && orphanIds.add(attemptId));
+              || (orphanIds.size() < ORPHAN_COUNT && orphanIds.add(attemptId));
         };
     dropMessages(Messages.PROBE.or(writes.and(Messages.matchRecipients(owners)).and(isOrphan)));
     dropMessages(
@@ -227,7 +276,32 @@ class RandomRevivalTest extends Scenario {
         && survivors.stream()
             .noneMatch(owner -> hasCommit(owner, receiptKey, Register::getChosen))) {
       lostOutcomeIds.add(entry.id());
+      if (owners.stream().anyMatch(owner -> hasWrite(owner, receiptKey, entry.token()))) {
+        lostCommitIds.add(entry.id());
+      }
     }
+  }
+
+  private void recordLostRead(
+      ShardMap shards, List<SimulatedNode> lostOwners, LedgerLoad.Entry entry) {
+    ByteString key = Keys.encodeKey(entry.readOnlyKey());
+    List<SimulatedNode> owners = shards.findEntry(key).orElseThrow().activeOwners();
+    ToLongFunction<SimulatedNode> getVersion =
+        owner -> NodeState.getStoredRecord(owner, key).getVersion();
+    long version = owners.stream().mapToLong(getVersion).max().orElseThrow();
+    List<SimulatedNode> holders =
+        owners.stream().filter(owner -> getVersion.applyAsLong(owner) == version).toList();
+    List<SimulatedNode> lockHolders =
+        owners.stream().filter(owner -> hasLock(owner, key, entry.id())).toList();
+    if (lostOwners.containsAll(holders)
+        || (!lockHolders.isEmpty() && lostOwners.containsAll(lockHolders))) {
+      lostReadKeys.add(entry.readOnlyKey());
+    }
+  }
+
+  private static boolean hasLock(SimulatedNode node, ByteString key, TransactionId id) {
+    return NodeState.listStoredRows(node, NodeStore.Table.LOCKS, key).stream()
+        .anyMatch(row -> Bytes.indexOf(row.toByteArray(), id.toByteArray()) >= 0);
   }
 
   private static boolean hasWrite(SimulatedNode node, ByteString key, String token) {
@@ -253,11 +327,9 @@ class RandomRevivalTest extends Scenario {
   /** Reads every key, and asserts that each accepts a write at that version. */
   private Map<String, VersionedValue> auditKeys() {
     waitUntil(() -> cluster.countLocks() == 0);
-    Set<String> keys = new TreeSet<>();
-    load.entries.forEach(entry -> keys.addAll(entry.keys()));
     SimulatedClient auditor = addClient();
     Map<String, VersionedValue> records = new HashMap<>();
-    for (List<String> page : Iterables.partition(keys, AUDIT_KEY_COUNT)) {
+    for (List<String> page : Iterables.partition(load.listKeys(), AUDIT_KEY_COUNT)) {
       Map<String, VersionedValue> snapshot = new TreeMap<>();
       load.readSnapshot(auditor, page, snapshot::putAll);
       waitUntil(() -> !snapshot.isEmpty());

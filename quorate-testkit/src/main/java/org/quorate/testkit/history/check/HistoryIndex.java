@@ -170,6 +170,10 @@ final class HistoryIndex {
               execution.reads().size());
       addReads(readSet, execution.reads());
       readSets.add(readSet);
+      if (candidate != null && !candidate.isExcluded()) {
+        candidate.exclusion =
+            new Candidate.Exclusion(Rule.SUPERSEDED_APPLIED, "its function reran in the", summary);
+      }
       if (execution.request() != null) {
         candidate =
             new Candidate(

@@ -20,6 +20,8 @@ public enum Rule {
   BOUND_BROKEN(Promise.NO_LOST_UPDATES),
   /** One ID is applied more than once. */
   APPLIED_TWICE(Promise.BOUNDED_UNCERTAINTY),
+  /** A request is applied although its call has run the function again. */
+  SUPERSEDED_APPLIED(Promise.BOUNDED_UNCERTAINTY),
   /** The answers about one ID contradict each other. */
   OUTCOMES_DISAGREE(Promise.BOUNDED_UNCERTAINTY),
   /** An unknown result was unsettled 30 seconds after the coordinator's last message. */

@@ -34,6 +34,7 @@ final class ClusterHealth {
   private final Set<SimulatedNode> busyNodes = new HashSet<>();
 
   private int networkFaultCount;
+  private boolean hadWrongClockMajority;
 
   ClusterHealth(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -77,8 +78,12 @@ final class ClusterHealth {
     List<SimulatedNode> running = cluster.getRunningNodes();
     busyNodes.removeIf(node -> !node.isRunning() || !node.isInLongTask());
     Set<SimulatedNode> usable = new LinkedHashSet<>();
-    if (networkFaultCount == 0
-        && 2 * running.stream().filter(this::hasWrongClock).count() < running.size()) {
+    boolean hasWrongClockMajority =
+        2 * SimulatedCluster.countMachines(running.stream().filter(this::hasWrongClock).toList())
+            >= SimulatedCluster.countMachines(running);
+    hadWrongClockMajority |=
+        hasWrongClockMajority && running.stream().anyMatch(this::hasWrongClock);
+    if (networkFaultCount == 0 && !hasWrongClockMajority) {
       running.stream()
           .filter(
               node ->
@@ -94,6 +99,11 @@ final class ClusterHealth {
       }
     }
     return usable;
+  }
+
+  /** Returns whether {@link #findUsableNodes} has ever found half of the clocks wrong. */
+  boolean hadWrongClockMajority() {
+    return hadWrongClockMajority;
   }
 
   /** Returns whether {@code node} was unusable or restarted in the last {@code windowMillis}. */

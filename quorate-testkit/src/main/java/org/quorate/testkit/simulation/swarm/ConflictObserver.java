@@ -8,10 +8,12 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -125,10 +127,17 @@ final class ConflictObserver implements MessageObserver {
   }
 
   private boolean isIndependent(Route own, Route rival) {
-    List<ByteString> ownerKeys = new ArrayList<>(RollbackWitnesses.listOwnerKeys(own));
-    ownerKeys.retainAll(listNodeKeys(own, rival));
-    ownerKeys.removeAll(listNodeKeys(rival, own));
-    return ownerKeys.size() >= Shards.getQuorumSize(own.getOwnersCount());
+    Set<Long> machineIds = collectMachineIds(RollbackWitnesses.listOwnerKeys(own));
+    machineIds.retainAll(collectMachineIds(listNodeKeys(own, rival)));
+    machineIds.removeAll(collectMachineIds(listNodeKeys(rival, own)));
+    return machineIds.size() >= Shards.getQuorumSize(own.getOwnersCount());
+  }
+
+  private Set<Long> collectMachineIds(Collection<ByteString> nodeKeys) {
+    return cluster.getNodes().stream()
+        .filter(node -> nodeKeys.contains(node.getHost().getPublicKey()))
+        .map(SimulatedNode::getMachineId)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   private Collection<ByteString> listNodeKeys(Route own, Route rival) {

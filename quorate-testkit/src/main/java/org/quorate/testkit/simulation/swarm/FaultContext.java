@@ -75,11 +75,29 @@ final class FaultContext {
         });
   }
 
-  /** Returns {@code victim} alone or with other running nodes. */
+  /** Returns {@code node} and the other running nodes of its machine, apart from clones. */
+  List<SimulatedNode> listMachineNodes(SimulatedNode node) {
+    return Stream.concat(
+            Stream.of(node),
+            cluster.getRunningNodes().stream()
+                .filter(
+                    other ->
+                        other.getMachineId() == node.getMachineId()
+                            && !other
+                                .getHost()
+                                .getPublicKey()
+                                .equals(node.getHost().getPublicKey())))
+        .toList();
+  }
+
+  /** Returns the machine of {@code victim} alone or with other running machines. */
   List<SimulatedNode> drawVictims(SimulatedNode victim) {
     List<SimulatedNode> others =
         choices.drawChance(0.6) ? List.of() : choices.drawSubset(cluster.getRunningNodes());
-    return Stream.concat(Stream.of(victim), others.stream()).distinct().toList();
+    return Stream.concat(Stream.of(victim), others.stream())
+        .flatMap(node -> listMachineNodes(node).stream())
+        .distinct()
+        .toList();
   }
 
   boolean isStopped() {

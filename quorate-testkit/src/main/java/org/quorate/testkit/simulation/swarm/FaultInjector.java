@@ -113,7 +113,7 @@ final class FaultInjector implements MessageObserver {
                     configuration.getAwaitsOwners() ? 3 : configuration.getRoute().getOwnersCount())
             .max()
             .orElseThrow();
-    cluster.addNodes(Math.max(0, Math.min(ownerCount, 3) - cluster.countRunningIdentities()));
+    cluster.addNodes(Math.max(0, Math.min(ownerCount, 3) - cluster.countRunningMachines()));
   }
 
   /** Returns whether a stopped fault still has an effect that only time ends. */

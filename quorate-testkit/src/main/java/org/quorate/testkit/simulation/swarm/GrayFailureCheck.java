@@ -26,7 +26,7 @@ final class GrayFailureCheck {
   /** First grows the cluster to 3 nodes, the fewest that tolerate a failure. */
   static void checkProgress(
       SimulatedCluster cluster, ClusterHealth health, ProgressCheck progress, Counters counters) {
-    cluster.addNodes(Math.max(0, 3 - cluster.countRunningIdentities()));
+    cluster.addNodes(Math.max(0, 3 - cluster.countRunningMachines()));
     cluster.waitUntilSettled();
     progress.refreshAddresses();
     Choices choices = new Choices(cluster.createRandom());

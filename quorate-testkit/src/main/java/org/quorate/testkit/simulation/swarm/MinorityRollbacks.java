@@ -7,12 +7,15 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
@@ -31,8 +34,8 @@ import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.testkit.simulation.swarm.RollbackObserver.Rollback;
 
 /**
- * Returns a minority of the nodes to images from any earlier time, witnessed or not. A known issue
- * applies only once such a node has resumed a role outside the fault model; see {@link
+ * Returns a minority of the machines to images from any earlier time, witnessed or not. A known
+ * issue applies only once such a node has resumed a role outside the fault model; see {@link
  * ResumptionQuorums}.
  */
 final class MinorityRollbacks implements MessageObserver {
@@ -203,41 +206,54 @@ final class MinorityRollbacks implements MessageObserver {
     restoredKeys.clear();
     this.restoresFiles = restoresFiles;
     Backup commonBackup = choices.drawElement(backups);
-    List<SimulatedNode> nodes = listRemainingNodes();
-    List<SimulatedNode> candidates = choices.drawElements(nodes, nodes.size());
+    Collection<List<SimulatedNode>> machines =
+        listRemainingNodes().stream()
+            .collect(
+                Collectors.groupingBy(
+                    SimulatedNode::getMachineId, LinkedHashMap::new, Collectors.toList()))
+            .values();
+    List<List<SimulatedNode>> candidates = choices.drawElements(machines, machines.size());
     if (choices.drawChance(0.5)) {
       // The owners in the backup come first, since only they can resume its configuration.
       candidates.sort(
           Comparator.comparing(
-              node ->
-                  RollbackWitnesses.listUnsealedRoutes(
-                          commonBackup.images().getOrDefault(node, DiskImage.EMPTY))
-                      .isEmpty()));
+              machine ->
+                  machine.stream()
+                      .allMatch(
+                          node ->
+                              RollbackWitnesses.listUnsealedRoutes(
+                                      commonBackup.images().getOrDefault(node, DiskImage.EMPTY))
+                                  .isEmpty())));
     }
     List<SimulatedNode> restored = new ArrayList<>();
-    for (SimulatedNode node : candidates.subList(0, (nodes.size() - 1) / 2)) {
+    for (List<SimulatedNode> machine : candidates.subList(0, (machines.size() - 1) / 2)) {
       Backup backup = choices.drawChance(0.7) ? commonBackup : choices.drawElement(backups);
-      DiskImage image = backup.images().get(node);
-      if (image != null && context.budget.permitsLoss(node)) {
-        victims.add(
-            new Victim(
-                node,
-                RollbackWitnesses.listUnsealedRoutes(image),
-                new Rollback(
-                    node.getHost(),
-                    Range.closed(backup.captureMicros(), cluster.getQueue().getMicros())),
-                hasReplacedRoute(image) ? KnownIssues.FORK : KnownIssues.UNWITNESSED_ROLLBACK));
-        resumptionCounts.put(node, countResumptions(node));
-        restoredKeys.add(node.getHost().getPublicKey());
-        if (restoresFiles) {
-          node.restoreFilesInPlace(image);
-        } else {
-          node.rollBackDisk(image);
-        }
-        restored.add(node);
+      if (backup.images().keySet().containsAll(machine)
+          && machine.stream().allMatch(context.budget::permitsLoss)) {
+        machine.forEach(node -> rollBackNode(node, backup));
+        restored.addAll(machine);
       }
     }
     return restored;
+  }
+
+  private void rollBackNode(SimulatedNode node, Backup backup) {
+    DiskImage image = requireNonNull(backup.images().get(node));
+    victims.add(
+        new Victim(
+            node,
+            RollbackWitnesses.listUnsealedRoutes(image),
+            new Rollback(
+                node.getHost(),
+                Range.closed(backup.captureMicros(), cluster.getQueue().getMicros())),
+            hasReplacedRoute(image) ? KnownIssues.FORK : KnownIssues.UNWITNESSED_ROLLBACK));
+    resumptionCounts.put(node, countResumptions(node));
+    restoredKeys.add(node.getHost().getPublicKey());
+    if (restoresFiles) {
+      node.restoreFilesInPlace(image);
+    } else {
+      node.rollBackDisk(image);
+    }
   }
 
   private boolean hasReplacedRoute(DiskImage image) {

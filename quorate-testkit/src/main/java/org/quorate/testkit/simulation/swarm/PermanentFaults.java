@@ -3,6 +3,7 @@ package org.quorate.testkit.simulation.swarm;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.quorate.node.replica.DrainMode;
 import org.quorate.node.state.NodeStore;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -28,10 +29,12 @@ final class PermanentFaults {
     budget = context.budget;
   }
 
+  /** Kills the siblings of {@code victim} too, as far as the budget permits. */
   boolean killNode(SimulatedNode victim) {
     if (!removeNode(victim)) {
       return false;
     }
+    context.listMachineNodes(victim).stream().skip(1).forEach(this::removeNode);
     if (choices.drawChance(0.7)) {
       context.scheduleRepair(cluster::addNode);
     }
@@ -52,12 +55,26 @@ final class PermanentFaults {
     return replaceDisk(victim, victim::wipeDisk);
   }
 
-  /** A leave that has not finished when its time is up is cancelled by a restart. */
+  /** A sibling leaves alone, which permits no shrink. A first node leaves with its siblings. */
   boolean leaveNetwork(SimulatedNode victim) {
+    if (isSibling(victim)) {
+      cluster.logEvent(victim + " starts to leave as a sibling");
+      victim.startDrain(DrainMode.LEAVE_AS_SIBLING);
+      scheduleLeaveEnd(victim);
+      return true;
+    }
     if (!budget.reserveLeave()) {
       return false;
     }
-    victim.drain(/* leaving= */ true);
+    for (SimulatedNode node : context.listMachineNodes(victim)) {
+      node.drain(/* leaving= */ true);
+      scheduleLeaveEnd(node);
+    }
+    return true;
+  }
+
+  /** A leave that has not finished when its time is up is cancelled by a restart. */
+  private void scheduleLeaveEnd(SimulatedNode victim) {
     context.scheduleRepair(
         List.of(victim),
         () -> {
@@ -65,7 +82,6 @@ final class PermanentFaults {
             victim.restart();
           }
         });
-    return true;
   }
 
   void corruptDisk(SimulatedNode victim) {
@@ -132,7 +148,7 @@ final class PermanentFaults {
   }
 
   boolean cloneNode(SimulatedNode victim) {
-    if (cloneCount > 0) {
+    if (cloneCount > 0 || isSibling(victim)) {
       return false;
     }
     cloneCount++;
@@ -155,6 +171,10 @@ final class PermanentFaults {
     } else {
       cluster.getQueue().scheduleMillis(CLONE_RETRY_MILLIS, () -> removeOneCopy(copy, original));
     }
+  }
+
+  private static boolean isSibling(SimulatedNode node) {
+    return node.getMachineId() != node.getHost().getPeer().computePosition();
   }
 
   private DiskImage captureBackup(SimulatedNode node) {

@@ -36,6 +36,7 @@ public final class RandomRun {
 
   private final long seed;
   private final RunPlan plan;
+  private final RunExtensions extensions;
   private final boolean hasChangeFeed;
   private final SimulatedCluster cluster;
   private final Counters counters = new Counters();
@@ -56,6 +57,7 @@ public final class RandomRun {
     this.seed = seed;
     SplittableRandom seeds = new SplittableRandom(seed);
     plan = changePlan.apply(RunPlan.drawPlan(new Choices(new Random(seeds.nextLong()))));
+    extensions = RunExtensions.drawExtensions(seed, plan);
     cluster = new SimulatedCluster(plan.createSettings(seeds.nextLong()));
     hasChangeFeed = seeds.nextDouble() < CHANGE_FEED_FRACTION;
     cluster.getQueue().setMaxEventCount(MAX_EVENT_COUNT);
@@ -69,9 +71,13 @@ public final class RandomRun {
     return cluster;
   }
 
+  RunExtensions getExtensions() {
+    return extensions;
+  }
+
   /** Returns the drawn parameters as text. */
   public String describePlan() {
-    return plan + ", hasChangeFeed=" + hasChangeFeed;
+    return plan + ", hasChangeFeed=" + hasChangeFeed + ", " + extensions;
   }
 
   /** Runs the seed. Whatever a state machine or a check throws is the run's failure. */
@@ -141,7 +147,7 @@ public final class RandomRun {
     cluster.getNetwork().addObserver(lockGrants);
     cluster.getNetwork().addObserver(forkedLocks);
     cluster.setCpuSlowdowns(plan.cpuSlowdowns());
-    cluster.addNodes(plan.nodeCount());
+    addMachines();
     if (plan.settlesFirst()) {
       cluster.waitUntilSettled();
     }
@@ -153,6 +159,8 @@ public final class RandomRun {
     List<String> otherKeys =
         new ArrayList<>(plan.hasPartitions() ? ListingWorkload.KEYS : List.of());
     otherKeys.addAll(hasChangeFeed ? ChangeWorkload.KEYS : List.of());
+    otherKeys.addAll(extensions.hasHolds() ? HoldWorkload.KEYS : List.of());
+    otherKeys.addAll(extensions.hasRevocations() ? RevocationWorkload.KEYS : List.of());
     RandomObservers observers =
         new RandomObservers(cluster, workload.getGenerator(), otherKeys, counters);
     observers.start(plan.faultPhaseMillis());
@@ -174,6 +182,16 @@ public final class RandomRun {
     if (changes != null) {
       changes.start();
     }
+    HoldWorkload holds =
+        extensions.hasHolds() ? new HoldWorkload(cluster, faults.getHealth(), counters) : null;
+    if (holds != null) {
+      holds.start((int) plan.faultPhaseMillis());
+    }
+    RevocationWorkload revocations =
+        extensions.hasRevocations() ? new RevocationWorkload(cluster, counters) : null;
+    if (revocations != null) {
+      revocations.start((int) plan.faultPhaseMillis());
+    }
     faults.start();
     cluster.runFor(Duration.ofMillis(plan.faultPhaseMillis()));
     faults.stopFaults();
@@ -191,6 +209,8 @@ public final class RandomRun {
                 && order.isFinished()
                 && (listings == null || listings.isFinished())
                 && (changes == null || changes.isFinished())
+                && (holds == null || holds.isFinished())
+                && (revocations == null || revocations.isFinished())
                 && (members == null || members.isFinished()));
 
     cluster.logEvent("progress check starts");
@@ -217,10 +237,28 @@ public final class RandomRun {
     if (listings != null) {
       listings.checkFinalState();
     }
+    if (holds != null) {
+      holds.checkFinalState();
+    }
+    if (revocations != null) {
+      revocations.checkFinalState();
+    }
     progress.auditRecords(Stream.concat(order.getKeys().stream(), otherKeys.stream()).toList());
     order.checkFinalState();
     if (changes != null) {
       changes.catchUp();
+    }
+  }
+
+  private void addMachines() {
+    if (extensions.siblingCounts().isEmpty()) {
+      cluster.addNodes(plan.nodeCount());
+      return;
+    }
+    cluster.getNetwork().addObserver(new MachineCheck(cluster));
+    for (int siblingCount : extensions.siblingCounts()) {
+      cluster.addMachine(1 + siblingCount);
+      counters.add("siblings_started", siblingCount);
     }
   }
 

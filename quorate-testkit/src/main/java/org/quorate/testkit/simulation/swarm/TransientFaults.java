@@ -2,7 +2,9 @@ package org.quorate.testkit.simulation.swarm;
 
 import com.google.common.collect.Lists;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.quorate.node.replica.DrainMode;
 import org.quorate.testkit.simulation.GrayFailure;
 import org.quorate.testkit.simulation.SimulatedCluster;
@@ -81,15 +83,19 @@ final class TransientFaults {
     choices.drawElement(cluster.getClients()).changeAddress();
   }
 
-  /** Gives a client a wrong clock, and any number of nodes the same error or one each. */
+  /** Gives a client a wrong clock, and any number of machines the same error or one each. */
   void shiftClocks(SimulatedNode victim) {
     Duration commonError = drawClockError();
     boolean isCommon = choices.drawChance(0.5);
+    Set<SimulatedNode> shiftedNodes = new HashSet<>();
     for (SimulatedNode node :
         choices.drawChance(0.2) ? cluster.getRunningNodes() : context.drawVictims(victim)) {
-      shiftClock(node, isCommon ? commonError : drawClockError());
+      List<SimulatedNode> machine = context.listMachineNodes(node);
+      if (shiftedNodes.addAll(machine)) {
+        shiftClock(machine, isCommon ? commonError : drawClockError());
+      }
     }
-    shiftClock(choices.drawElement(cluster.getClients()), drawClockError());
+    shiftClock(List.of(choices.drawElement(cluster.getClients())), drawClockError());
   }
 
   void fillDisks(SimulatedNode victim) {
@@ -155,8 +161,8 @@ final class TransientFaults {
     return Duration.ofMillis(choices.drawChance(0.5) ? errorMillis : -errorMillis);
   }
 
-  private void shiftClock(SimulatedPeer peer, Duration error) {
-    peer.setClockOffset(error);
-    context.scheduleRepair(() -> peer.setClockOffset(Duration.ZERO));
+  private void shiftClock(List<? extends SimulatedPeer> machine, Duration error) {
+    machine.forEach(peer -> peer.setClockOffset(error));
+    context.scheduleRepair(() -> machine.forEach(peer -> peer.setClockOffset(Duration.ZERO)));
   }
 }

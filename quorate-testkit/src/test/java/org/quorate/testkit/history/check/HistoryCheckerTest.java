@@ -239,6 +239,24 @@ class HistoryCheckerTest {
     history.addSnapshot(10, 11, X1).assertViolations(Rule.STALE_READ);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"COMMITTED", "UNKNOWN"})
+  void reportsCommitOfExecutionThatRerunHasSuperseded(CallResult result) {
+    history
+        .addCall(
+            1,
+            0,
+            9,
+            result,
+            createExecution(1, List.of(X0), createPut("x", "t1")),
+            createExecution(2, List.of(X1), createPut("x", "second")))
+        .addAudit(X1);
+
+    assertThat(history.checkHistory().violations())
+        .extracting(Violation::rule)
+        .contains(Rule.SUPERSEDED_APPLIED);
+  }
+
   @Test
   void countsUndecidedCasesAsUnchecked() {
     history
