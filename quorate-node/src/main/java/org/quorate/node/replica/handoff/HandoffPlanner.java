@@ -533,8 +533,13 @@ public final class HandoffPlanner {
     }
     Configuration.Builder configuration =
         replica.getConfiguration().toBuilder().clearIncarnations().clearSiblings();
-    configuration.setAwaitsImport(
-        configuration.getAwaitsImport() && !replica.getHandoff().isOpenRequested());
+    if (replica.getHandoff().isOpenRequested()) {
+      // The end of an adoption's check does not replace an import.
+      configuration
+          .setAwaitsImport(
+              configuration.getAwaitsImport() && configuration.getAwaitsAdoptionCheck())
+          .setAwaitsAdoptionCheck(false);
+    }
     if (replica.getHandoff().isRevivalStepRequested()) {
       RevivalCompletion.advanceSuccessor(route, configuration);
     }
