@@ -70,4 +70,5 @@ All are from reading the code.
 
 - A gateway that evicts a member's idle client probably drops its unfinished aborts. By reading.
 - In one fault run on busy cores, nothing committed for 9 s after the last restart, and little in the overload that followed.
-- `ForkedOutcomeScenarioTest#clientThatKnowsChosenRouteReportsNoCommit` gets `Refused` in place of `Unknown` with seed 3, because its locks have no quorum in time. It is not diagnosed.
+- `ForkedOutcomeScenarioTest#clientThatKnowsChosenRouteReportsNoCommit` misses its state with seed 3. Only three decision owners accept the proposal, because the others know that its lock is from a fork.
+  The refusal that the test then gets is true: the ID is aborted, and writes nothing.

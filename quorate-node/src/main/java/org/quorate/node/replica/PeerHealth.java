@@ -121,6 +121,10 @@ public final class PeerHealth {
     return latest.getDiskFailing();
   }
 
+  public boolean exceedsDiskLimit() {
+    return latest.getExceedsDiskLimit();
+  }
+
   public boolean isDraining() {
     return latest.getDraining();
   }

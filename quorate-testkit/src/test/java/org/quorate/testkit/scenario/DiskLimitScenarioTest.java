@@ -6,6 +6,8 @@ import static org.quorate.testkit.scenario.NodeState.getCount;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
@@ -68,6 +70,57 @@ class DiskLimitScenarioTest extends Scenario {
   private void verifyOwnerCountAndCommit(int ownerCount) {
     assertThat(cluster.getOwners(KEY)).hasSize(ownerCount);
     assertCommitted(startCommit(cluster.addClient(), createCheckedPut("9")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 11, 0", "7, 11, 20", "3, 11, 0"})
+  void fullOwnersSplitTheirShardForNodesWithSameLimit(
+      int fullCount, int newCount, int joinIntervalSeconds) {
+    long diskLimitBytes = fillNodes(fullCount, "item/");
+
+    for (int index = 0; index < newCount; index++) {
+      cluster.addNode().getStorage().setDiskLimitBytes(diskLimitBytes);
+      runSeconds(joinIntervalSeconds);
+    }
+    runSeconds(180);
+
+    for (int index = 0; index < 16; index++) {
+      assertCommitted(
+          startCommit(TransactionRequest.newBuilder().put("new/" + index, "1").build()));
+    }
+    verifyRecord(1, "10");
+  }
+
+  @Test
+  void fullOwnersDoNotSplitWithoutOtherNode() {
+    fillNodes(7, "item/");
+
+    runSeconds(60);
+
+    assertThat(cluster.getShardMap().getEntries()).hasSize(1);
+  }
+
+  @Test
+  void fullOwnersDoNotSplitAroundOnePartition() {
+    long diskLimitBytes = fillNodes(7, "item/~/");
+
+    cluster.addNode().getStorage().setDiskLimitBytes(diskLimitBytes);
+    runSeconds(60);
+
+    assertThat(cluster.getShardMap().getEntries()).hasSize(1);
+  }
+
+  /** Starts nodes whose records exceed their disk limit, and returns that limit. */
+  private long fillNodes(int nodeCount, String keyPrefix) {
+    startCluster(nodeCount);
+    for (int index = 0; index < 200; index++) {
+      writeRecords(Map.of(keyPrefix + index, "x".repeat(2_000)));
+    }
+    long diskLimitBytes = 380_000;
+    cluster.getNodes().forEach(node -> node.getStorage().setDiskLimitBytes(diskLimitBytes));
+    runSeconds(15);
+    assertRefused(startCommit(createBlindPut("11")), RefusalReason.UNAVAILABLE);
+    return diskLimitBytes;
   }
 
   @Test

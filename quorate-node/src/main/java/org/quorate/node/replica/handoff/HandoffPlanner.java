@@ -137,6 +137,14 @@ public final class HandoffPlanner {
       // The shard has no load yet, and no other machine may have reached the founder's siblings.
       outsiders.removeIf(peer -> OwnerSelection.sharesMachine(peer, owners));
     }
+    // A peer that refuses a shard for its size takes no other one for 10 minutes.
+    if (isSlow == null && !outsiders.isEmpty() && splits.isTooLargeToMove()) {
+      return buildPlan(
+          owners,
+          Iterables.any(owners, this::isRenamed),
+          2 * replica.getShard(),
+          2 * replica.getShard() + 1);
+    }
     long failedMillis = measureFailure(owners);
     if (isSlow == null
         && failedMillis >= FailureDetector.GRACE_MILLIS

@@ -2,6 +2,7 @@ package org.quorate.node.replica.handoff;
 
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
+import org.quorate.node.state.RecordTable;
 import org.quorate.node.state.Region;
 import org.quorate.node.state.RowTotals;
 import org.quorate.protocol.Shards;
@@ -19,6 +20,11 @@ public final class SplitRule {
   private static final long BUSY_REQUESTS_PER_SECOND = 1_000;
   private static final long BUSY_BYTES_PER_SECOND = 1 << 20;
   private static final int BUSY_SPLIT_SIZE_FACTOR = 4;
+
+  /** A full store of one shard splits into quarters, of which an equal node can take three. */
+  private static final int MOVABLE_STORE_DIVISOR = 3;
+
+  private static final int MIN_CHILD_DIVISOR = 8;
 
   /** Estimates for the users' records of a shard. */
   public record Size(long recordCount, long byteCount) {}
@@ -74,11 +80,37 @@ public final class SplitRule {
         .sumRegion(Region.coverShard(replica.getShard()).withPeriod(Region.RECORD_PERIOD));
   }
 
-  boolean isSplitDue(int peersInShard, int candidateCount) {
-    if (Shards.getDepth(replica.getShard()) == Shards.MAX_DEPTH) {
+  /**
+   * Returns whether most owners exceed their disk limits, and this shard takes so much of the store
+   * that an empty node with the same limit might refuse it.
+   */
+  boolean isTooLargeToMove() {
+    int fullCount = 0;
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      boolean isFull =
+          index == replica.getOwnerIndex()
+              ? context.store().exceedsDiskLimit()
+              : replica.getViews().get(index).health.exceedsDiskLimit();
+      fullCount += isFull ? 1 : 0;
+    }
+    if (fullCount < replica.getQuorumSize() || !isDivisible()) {
       return false;
     }
-    if (estimateSize().recordCount() < MIN_SPLIT_RECORD_COUNT) {
+    RecordTable table = context.rows().getTable();
+    long shardBytes = table.estimateDiskBytes(replica.getShard());
+    long lowerBytes = table.estimateDiskBytes(2 * replica.getShard());
+    // Shards never merge, and it takes 24 splits to divide a partition.
+    return shardBytes > table.estimateDiskBytes(Shards.ROOT) / MOVABLE_STORE_DIVISOR
+        && Math.min(lowerBytes, shardBytes - lowerBytes) > shardBytes / MIN_CHILD_DIVISOR;
+  }
+
+  private boolean isDivisible() {
+    return Shards.getDepth(replica.getShard()) < Shards.MAX_DEPTH
+        && estimateSize().recordCount() >= MIN_SPLIT_RECORD_COUNT;
+  }
+
+  boolean isSplitDue(int peersInShard, int candidateCount) {
+    if (!isDivisible()) {
       return false;
     }
     // Staging scans the shard and copies its changes from every owner, so it avoids busy times.

@@ -263,6 +263,7 @@ public final class HeartbeatService {
         .setQuitting(context.availability().isQuitting())
         .setLeaving(context.availability().isMachineLeaving())
         .setDiskFailing(context.availability().isDiskFailing())
+        .setExceedsDiskLimit(context.store().exceedsDiskLimit())
         .setOverloaded(detector.isSelfOverloaded())
         .setUptimeSeconds(context.directory().getSelf().getUptimeSeconds())
         .setNextTickCount(tickCount < 0 ? IDLE_TICKS_PER_PEER : tickCount);
