@@ -701,6 +701,7 @@ final class TransactionCall implements Attempt.Listener {
     }
     if (result instanceof TransactionResult.Unknown
         && (refusal instanceof TransactionResult.Refused
+            || delegation.hasUnansweredRequest()
             || (state == CallState.NEW && !body.keepsIdOpen()))) {
       onUnfinishedAbort.run();
     }

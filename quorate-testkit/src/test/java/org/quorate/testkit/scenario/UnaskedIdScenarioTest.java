@@ -11,9 +11,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.wire.DelegationRequest;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.LinkModel;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** An unknown ID gets a stored outcome within the bound, although nobody resolves it. */
 class UnaskedIdScenarioTest extends MemberScenario {
@@ -112,6 +114,34 @@ class UnaskedIdScenarioTest extends MemberScenario {
             TransactionRequest.newBuilder().put("slot/1", "ada").build());
 
     assertUnknown(call);
+    assertAbortedWithinBound(call.id());
+  }
+
+  /** The call ends before the member gives up on the delegate's reply. */
+  @Test
+  void settlesIdWhoseDelegatedRequestWasLost() {
+    Duration delay = Duration.ofMillis(300);
+    startCluster(3, createSettings().withLinks(LinkModel.createUniform(delay, delay)));
+    SimulatedClient member = cluster.addClient(createMember("ada", "read,own:slot/*"));
+    assertCommitted(
+        startCommit(member, TransactionRequest.newBuilder().put("slot/1", "ada").build()));
+    member.setTimeout(Duration.ofSeconds(2));
+    MessageRule commits =
+        dropMessages(
+            Messages.matchMessage(
+                message ->
+                    message.getDelegationRequest().getKind() == DelegationRequest.Kind.COMMIT));
+
+    Call call =
+        startCommit(
+            member,
+            member.createPortableTransactionId(),
+            TransactionRequest.newBuilder().put("slot/2", "ada").build());
+    dropMessages(Messages.matchSenders(member).and(envelope -> commits.getMatchCount() > 0));
+    assertUnknown(call);
+    assertThat(commits.getMatchCount()).isPositive();
+    removeNetworkFaults();
+
     assertAbortedWithinBound(call.id());
   }
 
