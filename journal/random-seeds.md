@@ -59,3 +59,6 @@ The seeds of 5c9cbfaa have [their own file](bugs/seeds-of-5c9cbfaa.md). Those of
 
 Seeds 930001 to 931200 at 007689e6 had no failure. 930559 and 930657 were inconclusive, and the simulator attributed a lost commit of 930458 to
 [fork-deletes-commits](bugs/fork-deletes-commits.md). None of the three was replayed.
+
+Seeds 940001 to 944000 at 9205964b had no failure, and 940324 was inconclusive. The simulator attributed 942728 to [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md),
+and 940569, 941327, 942295 and 943408 to fork-deletes-commits. The first three of those were replayed: in each, three or four nodes returned from volume snapshots at once, and one of them resumed a role.

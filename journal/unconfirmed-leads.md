@@ -38,6 +38,7 @@ Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These ol
 - `SourceCopy.finishIfSourceIsUnchanged`, the stalled queue of `JobWindow`, and the missing space margin below 7 owners have no
   test of their own.
 - `admitsNoMoreDeclinesThanItCanSettle` is near its lower bound of admitted IDs, so an unrelated change can break it.
+- `AgedOutageScenarioTest#shortOutageOfThreeOwnersCopiesNoOldOutcome` fails with seeds 3 and 4. There the other shard loses only one owner, whose substitute makes the documented small copy after 36 s.
 - The traffic bound of `formsALargeNetwork` held on its own seed but not on seeds 2 and 4, so an unrelated change can break it.
 - The benchmark divides its figures for each node by the number of nodes that answered at its start, which is too low under overload.
 
@@ -72,3 +73,9 @@ All are from reading the code.
 - In one fault run on busy cores, nothing committed for 9 s after the last restart, and little in the overload that followed.
 - `ForkedOutcomeScenarioTest#clientThatKnowsChosenRouteReportsNoCommit` misses its state with seed 3. Only three decision owners accept the proposal, because the others know that its lock is from a fork.
   The refusal that the test then gets is true: the ID is aborted, and writes nothing.
+
+## From a test of disk limits
+
+- With every owner above its limit, `status` says "no quorum; 7 of 7 owners active", while `recover` by reading says that every shard has one.
+- After the growth of a full network, all 18 nodes were in a cooldown or had declined a shard, four of them empty. No repair should then be possible for up to 10 minutes.
+- By reading, `leave` on a network's only machine retires its siblings, and then says that nothing was changed. The next start replaces them.

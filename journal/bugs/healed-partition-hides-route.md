@@ -23,6 +23,9 @@ ever lost a node, and was not built.
 `IsolatedSpareScenarioTest#readsThroughSpareWhosePeersMissManyAddresses` is an expected failure: with 40 lost nodes, a read that starts 8 s after the partition has ended fails.
 A client that has seen the outage can also fail one more call while its nodes make contact.
 
+**Not built.** Each failed address could be probed in every interval by the live node that is closest to it. That traffic would continue for good after any loss of nodes,
+and an idle node already uses 14.7 of its 15 MB a day.
+
 **Tests.** `readsThroughSparesThatKnowAddressOfOwner` and `readsThroughSpareThatKnowsNoAddress` in `IsolatedSpareScenarioTest`, and their mutations.
 
 **Open conditions.** A client reaches only nodes that restarted during a network partition and know no current address of the others. Its calls wait for up to 8 s after the partition ends. They may fail for longer if each of the others has six or more peers and misses many addresses.
