@@ -25,6 +25,7 @@ applied the `add` a second time. That exception is gone, and on the function's o
 nested one was not applied. But an independent transaction on the same key was refused too, after 20 s, while a function of its client was blocked
 for another reason. No rule can separate the two: in both runs a function reads a key and blocks, and another thread starts a transaction on that key.
 A shared client must commit the independent one, so it commits the nested one.
+Refusing both, as the attempt did, makes no answer truer: today the nested call reports the commit that it has, and the function the refusal that it has. No promise is broken.
 
 **Cost.** A slow function with a real rival on its own client gets a retryable refusal in place of a rerun. A rival
 normally waits for the function's read lock, so that takes a function slower than 3 slow round trips, or a member's,

@@ -20,6 +20,10 @@ The revoker then signs again with that cutoff, and waits until it has passed. Wi
 
 A revocation that is always dated a minute ahead covers only D up to a minute. It must either take a minute, or end the invite that an operator issues next.
 
-**Fixes to try.** A revocation ends every credential of its subject that does not name it, so that dates no longer order them. Or credentials are issued through the network.
+**Why it needs a new feature.** A revocation could end every credential of its subject that does not name it, which refuses both histories. The issuer is stateless and offline, so each later
+`credential create` and `createMemberInvite` would need the output of `revoke`, as a new claim in the invite. Every program that revokes and reissues, as the docs advise for a change of rights,
+would issue dead invites until it stores that output for each subject. Issuing through the network changes the same calls. Neither was built.
+
+The cutoff already follows the revoker's own clock, so the bug needs a second machine's clock, or one that was corrected in between.
 
 **Tests.** `CredentialEndToEndTest#revocationEndsCredentialInUseFromIssuerWithFastClock`. `RevocationScenarioTest#revocationEndsUnusedCredentialFromIssuerWithFastClock` is expected to fail.

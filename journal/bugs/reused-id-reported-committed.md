@@ -25,6 +25,10 @@ A correct retry may read other keys, such as today's, or come from the next buil
 `byEarlierCall` does tell that this call wrote nothing. Likewise a receipt of 0.1.0 is the same for two requests
 that put different values, and outcomes are promised to survive the upgrade. Its list of keys could expose some reuse, but the migration drops it.
 
+**Failed attempt.** Comparing every function's request with the receipt was built. It rejects the second function, but also the retry of one function that computes another value
+(`retryOfFunctionMayComputeOtherWrites`). That caller is told to use a new ID for a transaction that has committed, and would apply it twice.
+A refusal is no permitted ending for either history, because it says that the ID has not committed.
+
 **Tests.** `RevivedOutcomeScenarioTest#restoredReceiptHasFingerprintOfRequest` and `keepsDelegatedCommit`; `TransactionResultsTest#acceptsOnlySameWritesFromFunctionUnderIdOfFixedRequest` and
 `retryOfFunctionMayComputeOtherWrites`; `QuorateHttpClientTest#emptyCommitIsFixedRequest`; in TypeScript, "rejects another request under a committed ID after
 a failed request". The open cases are `TransactionResultsTest#rejectsOtherFunctionUnderCommittedId` and
