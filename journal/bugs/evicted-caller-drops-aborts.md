@@ -12,4 +12,7 @@
 
 **Limit.** Beyond those clients, or the 4,096 IDs of the gateway's own, an ID gets its outcome when it is resolved.
 
-**Test.** `EvictedCallerTest`.
+**The same mistake elsewhere.** An independent, model-run test found that the eviction also ended the locks of a function between its read and its `PUT`. Among 600 active members, a function of 2.5 s starved on a busy key.
+The gateway now evicts no client that holds such locks. And a `PUT` with a deadline, for which no node told the time, got 503 and no abort. It is now unknown, and aborted like any other.
+
+**Tests.** `EvictedCallerTest` and `RequestWithoutDeadlineTest#isUnknownIfNoNodeTellsTime`.

@@ -44,11 +44,14 @@ export class GenerationChangedError extends GatewayError {
     this.#invite = invite;
   }
 
-  /** Returns the client's invite, converted to the new generation. */
+  /** Returns the client's invite, converted to the new generation. Empty if it has no invite. */
   getInvite(): string {
     return this.#invite;
   }
 }
+
+/** A gateway sends it to a caller without an invite, and rejects a request with another value. */
+const GENERATION_HEADER = "Quorate-Generation";
 
 const MAX_GATEWAY_TIMEOUT_MS = 60_000;
 /** Lets the gateway's own answer to a timeout arrive. */
@@ -208,6 +211,10 @@ export class Http {
       this.#clockOffsetMs = Number.isNaN(clockMs)
         ? this.#clockOffsetMs
         : clockMs - performance.now();
+      const generation = response.headers.get(GENERATION_HEADER);
+      if (generation && !this.#headers.has(GENERATION_HEADER)) {
+        this.#headers.set(GENERATION_HEADER, generation);
+      }
       const answer = await (response.ok
         ? readSuccess(response)
         : readFailure<T>(response, () => fetchTarget("invite", { method: "GET" })));
@@ -240,6 +247,9 @@ async function readFailure<T>(
     return json;
   }
   if (json.error === "generation_changed") {
+    if (response.headers.has(GENERATION_HEADER)) {
+      throw new GenerationChangedError(json.message, /* invite= */ "");
+    }
     const conversion = await fetchInvite();
     if (!conversion.ok) {
       throw new Error(`GET /v1/invite got HTTP status ${conversion.status}; ${json.message}`);

@@ -31,6 +31,17 @@ test("a member continues with its converted invite", { timeout: 240_000 }, async
   const before = new QuorateClient({ url: original.url, invite });
   const id = await before.createTransactionId();
   assert.equal((await before.commit(id, request)).outcome, "committed");
+  // The token's caller keeps its URL, behind which the operator replaces the gateway.
+  let served = original;
+  const operator = new QuorateClient({
+    url: original.url,
+    fetch: (url, init) => {
+      const headers = new Headers(init?.headers);
+      headers.set("Authorization", `Bearer ${served.token}`);
+      return fetch(String(url).replace(original.url, served.url), { ...init, headers });
+    },
+  });
+  await operator.getSnapshot(["calendar/drill"]);
   const exportPath = join(original.directory, "backup.jsonl");
   await runCommand(original, "export", exportPath);
 
@@ -44,6 +55,12 @@ test("a member continues with its converted invite", { timeout: 240_000 }, async
   writeFileSync(restored.invitePath, await init.firstLine);
   await restored.startCluster(1);
   await runCommand(restored, "import", exportPath);
+
+  served = restored;
+  await assert.rejects(operator.getSnapshot(["calendar/drill"]), GenerationChangedError);
+  await assert.rejects(operator.watch(["calendar/drill"]).next(), GenerationChangedError);
+  const newId = await restored.createClient().createTransactionId();
+  await assert.rejects(operator.commit(newId, request), { transactionId: newId });
 
   const outdated = new QuorateClient({ url: restored.url, invite });
   await assert.rejects(outdated.watch(["calendar/drill"]).next(), GenerationChangedError);

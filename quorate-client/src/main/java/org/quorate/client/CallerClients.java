@@ -148,6 +148,12 @@ public final class CallerClients implements AutoCloseable {
     return client.getConnection().findNetworkMillis();
   }
 
+  /** Returns a name of the network and the generation of {@code client}, which is no secret. */
+  public static String formatGeneration(QuorateClient client) {
+    Invite invite = client.getConnection().getInvite();
+    return invite.getNetworkId() + "-" + Long.toUnsignedString(invite.getGeneration());
+  }
+
   /** Returns how many routes {@code client} had when it last shared some, without waiting. */
   public static int getRouteCount(QuorateClient client) {
     return client.getConnection().getRouteCount();

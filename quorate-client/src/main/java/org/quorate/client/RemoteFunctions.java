@@ -75,6 +75,12 @@ public final class RemoteFunctions {
         client, id, callTag, request, /* isFromFunction= */ true, timings);
   }
 
+  /** Returns whether {@code client} holds locks between two requests of a function. */
+  public boolean holdsLocks(QuorateClient client) {
+    return idleExecutions.keySet().stream()
+        .anyMatch(key -> key.connection().equals(client.getConnection()));
+  }
+
   private LockedExecution startExecution(
       CallKey key, List<String> keys, long holdMillis, long timeoutMillis) {
     LockedExecution execution =

@@ -30,7 +30,6 @@ import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.RemoteFunctions;
 import org.quorate.client.TimingRecorder;
-import org.quorate.client.UnavailableException;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.http.HttpError.Code;
@@ -58,15 +57,16 @@ final class ApiEndpoints {
   private static final long MAX_UNDATED_REQUEST_AGE_MILLIS = 25_000;
 
   private final SnapshotReader snapshots;
-  private final RemoteFunctions functions = new RemoteFunctions();
+  private final RemoteFunctions functions;
   private final Consumer<TransactionResult> onResult;
 
   /** Tells this gateway from the others behind one URL. */
   private final String lockHolder = Long.toHexString(new SecureRandom().nextLong());
 
-  ApiEndpoints(SnapshotReader snapshots, Consumer<TransactionResult> onResult) {
+  ApiEndpoints(
+      SnapshotReader snapshots, RemoteFunctions functions, Consumer<TransactionResult> onResult) {
     this.snapshots = snapshots;
-
+    this.functions = functions;
     this.onResult = onResult;
   }
 
@@ -212,29 +212,21 @@ final class ApiEndpoints {
     exchange.parseQuery(TIMEOUT, FUNCTION, DEADLINE, ALLOW_EMPTY, CALL_TAG, LOCK_HOLDER);
     TransactionRequest request = readTransaction(exchange);
     checkLockHolder(exchange);
-    QuorateClient timedClient = applyDeadline(exchange, applyTimeout(exchange, client));
-    CallDeadline deadline = new CallDeadline(timedClient.getTimeout().toMillis());
-    boolean mayCommit = exchange.findParameter(DEADLINE) != null || isRecent(timedClient, id);
+    QuorateClient timedClient = applyTimeout(exchange, client);
+    CallDeadline timeout = new CallDeadline(timedClient.getTimeout().toMillis());
+    Long deadlineMillis = parseDeadline(exchange);
+    Long nowMillis = DeadlineClock.tryReadMillis(timedClient);
     QuorateClient remainingClient =
-        client.withTimeout(Duration.ofMillis(Math.max(deadline.getRemainingMillis(), 1)));
-    if (mayCommit) {
-      commitRequest(exchange, remainingClient, id, request, new TimingRecorder());
-    } else {
+        client.withTimeout(Duration.ofMillis(Math.max(timeout.getRemainingMillis(), 1)));
+    if (nowMillis != null && deadlineMillis != null) {
+      remainingClient = applyDeadline(remainingClient, nowMillis, deadlineMillis);
+    } else if (nowMillis == null
+        || nowMillis - id.getCreationMillis() > MAX_UNDATED_REQUEST_AGE_MILLIS) {
+      // Without a deadline, only the ID's date bounds the time since the request was sent.
       resolveRequest(exchange, remainingClient, id, request);
+      return;
     }
-  }
-
-  /**
-   * Without a deadline, only the date of {@code id} bounds the time since the request was sent.
-   * Returns false if no node tells the time.
-   */
-  private static boolean isRecent(QuorateClient client, TransactionId id) {
-    try {
-      return DeadlineClock.readMillis(client) - id.getCreationMillis()
-          <= MAX_UNDATED_REQUEST_AGE_MILLIS;
-    } catch (UnavailableException exception) {
-      return false;
-    }
+    commitRequest(exchange, remainingClient, id, request, new TimingRecorder());
   }
 
   private void resolveRequest(
@@ -388,19 +380,21 @@ final class ApiEndpoints {
     return callTag == null ? 0 : callTag.intValue();
   }
 
-  /** A request may wait in a proxy or a paused gateway until long after its call has ended. */
-  private static QuorateClient applyDeadline(Exchange exchange, QuorateClient client) {
+  private static @Nullable Long parseDeadline(Exchange exchange) {
     String text = exchange.findParameter(DEADLINE);
-    if (text == null) {
-      return client;
-    }
-    Long deadlineMillis = Longs.tryParse(text);
-    if (deadlineMillis == null) {
-      throw new IllegalArgumentException(
-          "%s must be an integer, got \"%s\"".formatted(DEADLINE, text));
-    }
-    long excessMillis =
-        LongMath.saturatedSubtract(DeadlineClock.readMillis(client), deadlineMillis);
+    Long deadlineMillis = text == null ? null : Longs.tryParse(text);
+    checkArgument(
+        text == null || deadlineMillis != null,
+        "%s must be an integer, got \"%s\"",
+        DEADLINE,
+        text);
+    return deadlineMillis;
+  }
+
+  /** A request may wait in a proxy or a paused gateway until long after its call has ended. */
+  private static QuorateClient applyDeadline(
+      QuorateClient client, long nowMillis, long deadlineMillis) {
+    long excessMillis = LongMath.saturatedSubtract(nowMillis, deadlineMillis);
     if (excessMillis >= 0) {
       throw new HttpError(
           Code.REQUEST_TIMEOUT,

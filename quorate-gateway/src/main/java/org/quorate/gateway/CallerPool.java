@@ -2,6 +2,7 @@ package org.quorate.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,6 +15,7 @@ import org.quorate.api.CredentialException;
 import org.quorate.api.Invite;
 import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.RemoteFunctions;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.json.JsonForms;
@@ -41,6 +43,7 @@ final class CallerPool implements AutoCloseable {
   }
 
   private final CallerClients connections;
+  private final RemoteFunctions functions;
   private final Map<String, SharedClient> clientsInUse = new HashMap<>();
 
   /** Least recently used first. */
@@ -51,7 +54,8 @@ final class CallerPool implements AutoCloseable {
 
   private boolean isClosed;
 
-  CallerPool(QuorateClient gatewayClient) {
+  CallerPool(QuorateClient gatewayClient, RemoteFunctions functions) {
+    this.functions = functions;
     connections = new CallerClients(gatewayClient);
   }
 
@@ -159,8 +163,14 @@ final class CallerPool implements AutoCloseable {
       return shared.client;
     }
     idleClients.put(key, shared.client);
-    return idleClients.size() > MAX_IDLE_CLIENT_COUNT
-        ? idleClients.remove(idleClients.keySet().iterator().next())
-        : null;
+    if (idleClients.size() <= MAX_IDLE_CLIENT_COUNT) {
+      return null;
+    }
+    // The limit on functions with locks is below that on idle clients.
+    return idleClients.remove(
+        Maps.filterValues(idleClients, idle -> !functions.holdsLocks(idle))
+            .keySet()
+            .iterator()
+            .next());
   }
 }

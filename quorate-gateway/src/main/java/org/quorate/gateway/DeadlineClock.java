@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.UnavailableException;
 
 /**
  * The clock of {@code deadline_ms}: the wall clock, limited to a range around the network time. A
@@ -15,9 +16,13 @@ final class DeadlineClock {
 
   private DeadlineClock() {}
 
-  /** Returns the time, after waiting for a node if {@code client} lacks the network time. */
-  static long readMillis(QuorateClient client) {
-    return limitWallClock(client.getNetworkTime().toEpochMilli());
+  /** Returns the time, or null if {@code client} lacks the network time and no node answers. */
+  static @Nullable Long tryReadMillis(QuorateClient client) {
+    try {
+      return limitWallClock(client.getNetworkTime().toEpochMilli());
+    } catch (UnavailableException exception) {
+      return null;
+    }
   }
 
   /** Returns the time, or null if {@code client} lacks the network time. */

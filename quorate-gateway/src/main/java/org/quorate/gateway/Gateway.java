@@ -18,7 +18,9 @@ import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionResult;
+import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.RemoteFunctions;
 import org.quorate.client.UnavailableException;
 import org.quorate.gateway.http.ConcurrencyLimit;
 import org.quorate.gateway.http.Endpoint;
@@ -38,6 +40,7 @@ import org.quorate.gateway.metrics.StatusMetrics;
  */
 public final class Gateway implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final String GENERATION_HEADER = "Quorate-Generation";
 
   private final Router router = new Router();
   private final QuorateClient client;
@@ -60,7 +63,8 @@ public final class Gateway implements AutoCloseable {
         "the invite of %s cannot run a gateway; use a member's or the full invite",
         client.getPrincipal().describeHolder());
     this.client = client;
-    callers = new CallerPool(client);
+    RemoteFunctions functions = new RemoteFunctions();
+    callers = new CallerPool(client, functions);
     guard = new AccessGuard(config);
     requestLimit = new ConcurrencyLimit(config.maxRequestCount(), "requests");
     watchLimit = new ConcurrencyLimit(config.maxWatchCount(), "watches");
@@ -73,7 +77,7 @@ public final class Gateway implements AutoCloseable {
 
     SnapshotReader snapshots =
         new SnapshotReader(new MemoryBudget(/* heapDivisor= */ 10, "snapshots"));
-    ApiEndpoints api = new ApiEndpoints(snapshots, metrics::countResult);
+    ApiEndpoints api = new ApiEndpoints(snapshots, functions, metrics::countResult);
     watches = new WatchEndpoint(guard, client);
     // Proxies limit a URL to about 8 kB, so longer key lists come in the body of a POST.
     for (String method : List.of("GET", "POST")) {
@@ -151,8 +155,25 @@ public final class Gateway implements AutoCloseable {
     Endpoint asCaller = limit.limitEndpoint(exchange -> serveCaller(exchange, endpoint));
     Endpoint asGateway =
         guard.requireToken(
-            limit.limitEndpoint(exchange -> endpoint.handleRequest(exchange, client)));
+            limit.limitEndpoint(
+                exchange -> {
+                  checkGeneration(exchange);
+                  endpoint.handleRequest(exchange, client);
+                }));
     return exchange -> (guard.hasInvite(exchange) ? asCaller : asGateway).handleRequest(exchange);
+  }
+
+  /** A caller without an invite learns of a restore only by repeating this header. */
+  private void checkGeneration(Exchange exchange) {
+    String generation = CallerClients.formatGeneration(client);
+    exchange.setHeader(GENERATION_HEADER, generation);
+    String expectedGeneration = exchange.getHeader(GENERATION_HEADER);
+    if (expectedGeneration != null && !expectedGeneration.equals(generation)) {
+      throw new HttpError(
+          Code.GENERATION_CHANGED,
+          "the network was restored or adopted, so discard cached versions; this gateway's %s is %s"
+              .formatted(GENERATION_HEADER, generation));
+    }
   }
 
   private void serveCaller(Exchange exchange, CallerPool.ClientEndpoint endpoint)

@@ -64,13 +64,14 @@ class RequestWithoutDeadlineTest {
     assertThat(gateway.client.getRecord("ledger").getString()).isEqualTo("x");
   }
 
-  @Test
-  void isUnknownIfNoNodeTellsTime() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&deadline_ms=9000000000000"})
+  void isUnknownIfNoNodeTellsTime(String query) throws Exception {
     gateway.close();
     node.close();
     gateway = new TestGateway(node.getInvite());
 
-    assertThat(gateway.sendTransaction("PUT", target + "?timeout_ms=500", BOOKING).status())
+    assertThat(gateway.sendTransaction("PUT", target + "?timeout_ms=500" + query, BOOKING).status())
         .isEqualTo(504);
   }
 
