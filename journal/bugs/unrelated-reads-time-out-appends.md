@@ -6,7 +6,7 @@
 
 **Cause.** The [append floor](../append-floor.md) was the read mark of a reserved key. An owner keeps 2,048 marks, and each evicted one raises the mark of every key. The floor was then too recent for its checks, and no chain was cut.
 
-**Fix.** The floor is a field of its own, which evictions do not raise. Handoffs and restarts still carry it with the marks, so they and an export raise it once. A poll of the change feed raises it to 2 s ago, which [is too recent for distant clients](feed-polls-time-out-appends.md).
+**Fix.** The floor is a field of its own, which evictions do not raise. Handoffs and restarts still carry it with the marks, so they raise it once. [Polls of the change feed](feed-polls-time-out-appends.md) had the same effect.
 
 **Cost.** None.
 

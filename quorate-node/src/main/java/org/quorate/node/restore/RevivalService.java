@@ -373,7 +373,7 @@ public final class RevivalService {
       return;
     }
     // Stands in for the read marks of the lost owners.
-    context.readMarks().raiseFloor(context.peer().clock().getTimestamp());
+    context.readMarks().mergeMarks(context.peer().clock().getTimestamp());
     replicas.createRevivedReplica(
         configuration,
         () -> {

@@ -76,21 +76,27 @@ public final class ReadMarks {
     raiseMark(getPartitionSlot(position), timestamp);
   }
 
-  /** Raises the mark of every key, as when another owner's marks are merged. */
+  /** Raises the mark of every key. The append floor stays. */
   public void raiseFloor(long timestamp) {
     raisedFloor = Math.max(raisedFloor, timestamp);
     floor = Math.max(floor, timestamp);
     extendBound(timestamp);
   }
 
+  /** Raises every mark and the append floor to {@code bound}, which covers other owners' marks. */
+  public void mergeMarks(long bound) {
+    raiseFloor(bound);
+    raiseAppendFloor(bound);
+  }
+
   /**
    * Raises the floor of {@code FloorCheck} to {@code timestamp}, and returns it. Handoffs and
-   * restarts carry it like a mark, but evicted marks do not raise it.
+   * restarts carry it like a mark, but no read raises it.
    */
   public long raiseAppendFloor(long timestamp) {
     appendFloor = Math.max(appendFloor, timestamp);
     extendBound(timestamp);
-    return Math.max(appendFloor, raisedFloor);
+    return appendFloor;
   }
 
   /** Makes handoffs and restarts carry {@code timestamp}, without raising any key's mark yet. */
@@ -102,6 +108,7 @@ public final class ReadMarks {
   public void restoreMarks() {
     raisedFloor = Math.max(raisedFloor, boundAtStart);
     floor = Math.max(floor, boundAtStart);
+    appendFloor = Math.max(appendFloor, boundAtStart);
     highestMark = Math.max(highestMark, floor);
   }
 

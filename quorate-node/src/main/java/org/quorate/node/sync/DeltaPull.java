@@ -122,7 +122,7 @@ final class DeltaPull implements Timer {
       return;
     }
     if (request.hasHandoff() || request.getIsRecovery()) {
-      context.readMarks().raiseFloor(reply.getReadTimestamp());
+      context.readMarks().mergeMarks(reply.getReadTimestamp());
     }
     onEnd.accept(firstCursor);
   }

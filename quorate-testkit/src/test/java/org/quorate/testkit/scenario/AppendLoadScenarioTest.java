@@ -53,11 +53,10 @@ class AppendLoadScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "feed-polls-time-out-appends", withExceptions = KnownBugError.class)
   void distantAppendsCommitBesideFeedPolls() {
     appendBesideFeedPolls(/* pollsFeed= */ true);
 
-    KnownBugError.throwIf(appends.stream().anyMatch(call -> !call.awaitResult().isCommitted()));
+    appends.forEach(Scenario::assertCommitted);
   }
 
   @Test

@@ -38,7 +38,7 @@ class ReadMarksTest {
     marks.raiseAppendFloor(FLOOR);
     ReadMarks restarted = new ReadMarks(store);
 
-    successor.raiseFloor(marks.getHighestMark());
+    successor.mergeMarks(marks.getHighestMark());
     restarted.restoreMarks();
 
     assertThat(successor.raiseAppendFloor(0)).isEqualTo(FLOOR);
