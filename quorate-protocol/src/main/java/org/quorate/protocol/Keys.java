@@ -2,6 +2,7 @@ package org.quorate.protocol;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Bytes;
@@ -24,8 +25,13 @@ public final class Keys {
   /** Precedes the hex digits of a hashed key in the API. */
   public static final String HASHED_KEY_PREFIX = "\uDCFE";
 
-  /** Has no record. Its read mark is the network's floor, which cuts chains of appends. */
-  public static final ByteString FLOOR_KEY = ByteString.copyFrom(new byte[] {(byte) 0xfd});
+  /**
+   * These have no record. Their owners keep the copies of the network's floor, which cuts chains of
+   * appends. Each lies in another quarter of the positions.
+   */
+  public static final ImmutableList<ByteString> FLOOR_KEYS =
+      ImmutableList.of(
+          ByteString.fromHex("fd00"), ByteString.fromHex("fd07"), ByteString.fromHex("fd01"));
 
   private static final BaseEncoding HEX = BaseEncoding.base16().lowerCase();
   private static final byte RECEIPT_MARKER = (byte) 0xff;

@@ -202,7 +202,7 @@ public final class AccessPolicy {
   private void checkRead(Principal member, ReadRequest request) throws DeniedException {
     checkAllowed(request.getEntriesCount() <= Limits.MAX_RECORD_COUNT, "a read has too many keys");
     for (ReadRequest.Entry entry : request.getEntriesList()) {
-      if (entry.getKey().equals(Keys.FLOOR_KEY)) {
+      if (Keys.FLOOR_KEYS.contains(entry.getKey())) {
         continue; // ReadService keeps the floor in the past.
       }
       if (!Keys.isReceiptKey(entry.getKey())) {

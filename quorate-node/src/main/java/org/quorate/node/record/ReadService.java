@@ -66,6 +66,7 @@ final class ReadService {
         timestamp >= 0 && timestamp < Records.TIMESTAMP_LIMIT, "invalid timestamp %s", timestamp);
     ReadReply.Builder reply = ReadReply.newBuilder();
     int replyBytes = 0;
+    ReadReply.Builder floorReply = ReadReply.newBuilder();
     for (ReadRequest.Entry entry : request.getEntriesList()) {
       long position = context.rows().getPosition(entry.getKey());
       Replica replica =
@@ -73,8 +74,8 @@ final class ReadService {
       if (replica == null) {
         continue;
       }
-      if (entry.getKey().equals(Keys.FLOOR_KEY)) {
-        answerFloorRequest(sender, message, replica);
+      if (Keys.FLOOR_KEYS.contains(entry.getKey())) {
+        floorReply.addEntries(answerFloorRequest(entry.getKey(), timestamp, replica));
         continue;
       }
       LiveRow row = context.rows().getRow(entry.getKey());
@@ -94,25 +95,23 @@ final class ReadService {
       reply.addEntries(answer);
       replyBytes += answer.getSerializedSize();
     }
+    if (floorReply.getEntriesCount() > 0) {
+      long floor = floorReply.getEntries(floorReply.getEntriesCount() - 1).getLatestTimestamp();
+      sendReply(sender, message.getRequestId(), floorReply, floor, false);
+    }
     if (reply.getEntriesCount() > 0) {
       sendReply(sender, message.getRequestId(), reply, timestamp, request.getOmitValues());
     }
   }
 
   /** The floor lags behind the clock, so that no sender can fail the checks that are in time. */
-  private void answerFloorRequest(Peer sender, Message message, Replica replica) {
+  private ReadReply.Entry answerFloorRequest(ByteString key, long timestamp, Replica replica) {
     long maxFloor = context.peer().clock().getTimestamp() - FloorCheck.LAG_MILLIS * 1_000;
-    long floor =
-        context
-            .readMarks()
-            .raiseAppendFloor(Math.min(message.getReadRequest().getTimestamp(), maxFloor));
-    ReadReply.Entry.Builder answer =
-        ReadReply.Entry.newBuilder()
-            .setVoter(replica.getVoter())
-            .setRecord(Record.newBuilder().setKey(Keys.FLOOR_KEY))
-            .setLatestTimestamp(floor);
-    sendReply(
-        sender, message.getRequestId(), ReadReply.newBuilder().addEntries(answer), floor, false);
+    return ReadReply.Entry.newBuilder()
+        .setVoter(replica.getVoter())
+        .setRecord(Record.newBuilder().setKey(key))
+        .setLatestTimestamp(context.readMarks().raiseAppendFloor(Math.min(timestamp, maxFloor)))
+        .build();
   }
 
   private ReadReply.@Nullable Entry answerOrHold(

@@ -8,12 +8,15 @@ import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
@@ -80,14 +83,38 @@ class AppendFloorScenarioTest extends ShardedScenario {
     finishChain("bc");
   }
 
-  /** No request for the floor is answered, as when its shard has no quorum. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void chainIsCutWhileOneFloorShardIsUnavailable(int copyIndex) {
+    dropFloorRequests(copyIndex, FLOOR_REQUEST);
+
+    runSeconds(3);
+
+    assertThat(callC.result().isDone()).isTrue();
+    finishChain("cb");
+  }
+
+  @Test
+  void appendKeepsWaitingUntilMajorityOfCopiesIsRaised() {
+    dropFloorRequests(/* copyIndex= */ 0, FLOOR_RAISE);
+    MessageRule raises = dropFloorRequests(/* copyIndex= */ 1, FLOOR_RAISE);
+    awaitMatches(raises, 1);
+
+    runSeconds(3);
+
+    assertThat(callC.result().isDone()).isFalse();
+    finishChain("bc");
+  }
+
+  /** No request for the floor is answered, as when two of its shards have no quorum. */
   @Test
   @ExpectedToFail(value = "append-chain-uncut", withExceptions = KnownBugError.class)
   void chainIsCutWhileFloorIsUnavailable() {
     dropMessages(FLOOR_REQUEST);
-    runSeconds(3);
-    boolean isCut = callC.result().isDone();
 
+    runSeconds(3);
+
+    boolean isCut = callC.result().isDone();
     removeNetworkFaults();
     finishChain(isCut ? "cb" : "bc");
     KnownBugError.throwIf(!isCut);
@@ -98,15 +125,29 @@ class AppendFloorScenarioTest extends ShardedScenario {
   void floorRoundFailsIfCachedRouteReplacesItsOwners() {
     MessageRule raises = holdMessages(FLOOR_RAISE);
     awaitMatches(raises, 1);
-    Route route = getConfiguration(Keys.FLOOR_KEY).getRoute();
-    clientC
-        .getSession()
-        .getRouteCache()
-        .addRoute(route.toBuilder().setEpoch(Epochs.computeRevivalEpoch(route.getEpoch())).build());
+    for (ByteString key : Keys.FLOOR_KEYS) {
+      Route route = getConfiguration(key).getRoute();
+      clientC
+          .getSession()
+          .getRouteCache()
+          .addRoute(
+              route.toBuilder().setEpoch(Epochs.computeRevivalEpoch(route.getEpoch())).build());
+    }
     raises.release();
     cluster.runFor(Duration.ofMillis(300));
 
     assertThat(callC.result().isDone()).isFalse();
+  }
+
+  /** Drops the {@code selected} requests that name one copy of the floor. */
+  private MessageRule dropFloorRequests(int copyIndex, Predicate<Envelope> selected) {
+    ByteString key = Keys.FLOOR_KEYS.get(copyIndex);
+    return dropMessages(
+        selected.and(
+            matchMessage(
+                message ->
+                    message.getReadRequest().getEntriesList().stream()
+                        .anyMatch(entry -> entry.getKey().equals(key)))));
   }
 
   private void finishChain(String expectedOrder) {

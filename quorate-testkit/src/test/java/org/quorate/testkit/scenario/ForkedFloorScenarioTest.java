@@ -71,9 +71,11 @@ class ForkedFloorScenarioTest extends Scenario {
     assertCommitted(callA);
     assertCommitted(callB);
 
+    // The raise follows a check at the network's majority, so at most one route is still stale.
     assertThat(forkRequests)
         .isNotEmpty()
-        .noneMatch(request -> request.message().getReadRequest().getTimestamp() > 0);
+        .extracting(request -> request.message().getReadRequest())
+        .noneMatch(request -> request.getTimestamp() > 0 && request.getEntriesCount() > 1);
     assertThat(cluster.readRecords(List.of(KEY, keys.get(0))))
         .isEqualTo(Map.of(KEY, "10ab", keys.get(0), "cb"));
   }

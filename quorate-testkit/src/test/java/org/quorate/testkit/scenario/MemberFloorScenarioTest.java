@@ -27,7 +27,7 @@ class MemberFloorScenarioTest extends MemberScenario {
                     .setTimestamp(eve.getTimestamp() + 10_000_000)
                     .addEntries(
                         ReadRequest.Entry.newBuilder()
-                            .setKey(Keys.FLOOR_KEY)
+                            .setKey(Keys.FLOOR_KEYS.get(0))
                             .setEpoch(getRoute().getEpoch()))));
     runSeconds(1);
 

@@ -69,7 +69,7 @@ final class Messages {
       matchMessage(
           message ->
               message.getReadRequest().getEntriesList().stream()
-                  .anyMatch(entry -> entry.getKey().equals(Keys.FLOOR_KEY)));
+                  .anyMatch(entry -> Keys.FLOOR_KEYS.contains(entry.getKey())));
 
   /** The promise that a decision owner sends unasked once the coordinator is silent. */
   static final Predicate<Envelope> UNASKED_PROMISE =
