@@ -1,11 +1,13 @@
 # The lock of a client that was frozen blocks a key for 16 s
 
-**Open.** Found by an independent, model-run test.
+**Fixed.** Found by an independent, model-run test.
 
 **How it showed.** A client is frozen four times during one call, and then vanishes while the shard of its ID has no quorum. The key is blocked for 16 s, where the bound is 10 s.
 
-**Cause.** `RecoveryDelay` doubles to 6 s, and an owner waits for two such delays before it starts a break.
+**Cause.** `RecoveryDelay` doubles to 6 s, and an owner waited for two such delays before it started a break.
 
-**Fix to try.** Bound the wait before a break, whatever the attempt's delay.
+**Fix.** An owner starts its probes of the decision shard after at most 2 s. It still asks for the outcome only after two recovery delays, and breaks no lock whose decision shard answers.
 
-**Test.** `QueuedOrphanScenarioTest#breaksLockOfClientThatWasPausedDuringItsCall` is expected to fail.
+**Cost.** A live attempt with a recovery delay above 1 s causes those probes sooner. All locks share one probe for each shard.
+
+**Test.** `QueuedOrphanScenarioTest#breaksLockOfClientThatWasPausedDuringItsCall`.

@@ -52,6 +52,9 @@ final class LockHolders {
   /** How often an overdue attempt is checked for a remaining lock. */
   private static final long LOCK_CHECK_MILLIS = 15_000;
 
+  /** A read lock's decision shard is probed after this time, whatever the recovery delay. */
+  private static final long MAX_PROBE_DELAY_MILLIS = 2_000;
+
   private final OwnerContext context;
   private final DurationHistogram holdDurations;
   private final UnreportedIds unreportedIds;
@@ -297,14 +300,30 @@ final class LockHolders {
     private void scheduleOverdue(long delayMillis) {
       if (!isOverdue) {
         timer.cancel();
-        timer = context.scheduleAfterBacklog(delayMillis, this::markOverdue);
+        timer =
+            delayMillis <= MAX_PROBE_DELAY_MILLIS
+                ? context.scheduleAfterBacklog(delayMillis, this::markOverdue)
+                : context
+                    .peer()
+                    .schedule(
+                        MAX_PROBE_DELAY_MILLIS,
+                        () -> {
+                          notifyBreaker();
+                          timer =
+                              context.scheduleAfterBacklog(
+                                  delayMillis - MAX_PROBE_DELAY_MILLIS, this::markOverdue);
+                        });
       }
+    }
+
+    private void notifyBreaker() {
+      keys.forEach(key -> breaker.handleOverdueLock(key, attemptId));
     }
 
     private void markOverdue() {
       isOverdue = true;
       submitQuery();
-      keys.forEach(key -> breaker.handleOverdueLock(key, attemptId));
+      notifyBreaker();
       timer = context.peer().schedule(LOCK_CHECK_MILLIS, this::checkLocks);
     }
 

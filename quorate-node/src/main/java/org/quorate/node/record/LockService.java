@@ -46,6 +46,9 @@ import org.quorate.protocol.wire.WaitNotice;
  * <p>Invariant: a grant or an acknowledgement goes out only after its lock is durable (R2).
  */
 final class LockService {
+  /** Exceeds the interval at which a live coordinator retransmits a queued request. */
+  private static final long STALE_REQUEST_MILLIS = 2_000;
+
   private final OwnerContext context;
   private final LockTable locks;
   private final LockHolders holders;
@@ -288,6 +291,7 @@ final class LockService {
     private final LockRequest.Entry entry;
     private final VoteCopyBudget budget;
     private final @Nullable Claim claim;
+    private final long arrivalMillis = context.peer().getMonotonicMillis();
     private Vote vote = Vote.getDefaultInstance();
 
     /** Whether this request, or an earlier one of its attempt that it replaces, was admitted. */
@@ -347,7 +351,7 @@ final class LockService {
       if (replica == null) {
         return false;
       }
-      if (answerIfDecided(replica, row)) {
+      if (answerIfDecided(replica, row) || isLikelyOrphan(row)) {
         return true;
       }
       if (vote.getFollowsUnreadyAppend()
@@ -370,6 +374,16 @@ final class LockService {
         sendVotes(sender, message, ImmutableList.of(vote), budget);
       }
       return isFinal();
+    }
+
+    /**
+     * Returns whether this request is stale and would follow a broken lock, so that its own lock
+     * would need a second break. A live coordinator queues again with its next retransmission.
+     */
+    private boolean isLikelyOrphan(LiveRow row) {
+      return vote.getKind() == Vote.Kind.WAITING
+          && context.peer().getMonotonicMillis() - arrivalMillis > STALE_REQUEST_MILLIS
+          && row.countUnsettledBreaks() > 0;
     }
 
     private void updateVote(Replica replica, LiveRow row) {

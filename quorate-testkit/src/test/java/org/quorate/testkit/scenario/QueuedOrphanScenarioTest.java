@@ -7,11 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.protocol.wire.Message;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -20,7 +18,6 @@ import org.quorate.testkit.simulation.network.Envelope;
 class QueuedOrphanScenarioTest extends ShardedScenario {
   /** A second round of breaks takes the record past the bound of 10 s on slow links. */
   @Test
-  @ExpectedToFail(value = "queued-orphans-exceed-break-bound", withExceptions = KnownBugError.class)
   void breakGrantsNoQueuedReadOfVanishedClient() {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();
@@ -45,15 +42,12 @@ class QueuedOrphanScenarioTest extends ShardedScenario {
             .map(envelope -> envelope.message().getBreakRequest().getRegister().getAttemptId())
             .distinct()
             .count();
-    KnownBugError.throwIf(brokenCount > 4);
+
     assertThat(brokenCount).isEqualTo(4);
   }
 
   /** Each pause lets the owners recover an attempt, which doubles the delay of the next one. */
   @Test
-  @ExpectedToFail(
-      value = "doubled-recovery-delay-exceeds-break-bound",
-      withExceptions = KnownBugError.class)
   void breaksLockOfClientThatWasPausedDuringItsCall() {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();
@@ -79,9 +73,6 @@ class QueuedOrphanScenarioTest extends ShardedScenario {
     decisionOwners.subList(0, 4).forEach(SimulatedNode::crash);
 
     runSeconds(10);
-    boolean isLate = NodeState.countStoredLocks(nodeA, KEY) > 0;
-
-    awaitLocks(KEY, 0, nodeA);
-    KnownBugError.throwIf(isLate);
+    assertThat(NodeState.countStoredLocks(nodeA, KEY)).isZero();
   }
 }
