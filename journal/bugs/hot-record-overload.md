@@ -1,12 +1,22 @@
 # One record cannot take 100 guarded bookings a second
 
-**Open.** Found by the benchmark profile `hot-record --guarded`.
+**Fixed** in the simulator. Found by the benchmark profile `hot-record --guarded`.
 
 **How it showed.** On 8 shared cores, real nodes refused a third of the calls, and snapshots of the record timed out. They answer every call at 30 bookings a second.
 
-**Cause.** The load exceeds the owners' CPU. How much the [barriers of snapshots](hot-record-snapshots-fail.md) lower the capacity was not measured.
+**Cause.** An add on a busy record needs a confirmation. In both rounds, each owner copied its vote to the backups, and the early proposal then needed a second ballot.
+In the simulator, the copies of votes and accepts were over half of the owners' work.
 
-**Fix to try.** Profile that run.
+**Fix.** A client that knows of an overload uses no backups for any attempt, and proposes after its votes. An owner copies a vote that no backup could count only to the learner.
 
-**Test.** `SaturatedOwnerScenarioTest#oneRecordTakesAsManyAddsAsDistinctRecords`, an expected failure. Seven simulated owners at a CPU slowdown of 16 commit every one of 100 adds a second to distinct records,
-and 59 to 66% of as many to one record (six seeds). So an add costs more the more are pending on its record. In single runs, the one record took every add at a slowdown of 8, and 92% at 11.
+| Seven simulated owners at a CPU slowdown of 16; seed 1, one run each | Commits of 2,000 adds, at 100 a second |
+|---|---|
+| Before | 1,132 |
+| Without the copies that cannot count | 1,159 |
+| **And without backups under overload** | 2,000 |
+
+**Cost.** For 30 s after it has met a limit, a client's commit with voted keys takes half a round trip more. If it vanishes before its votes arrive, the attempt is abandoned.
+
+**Not checked.** The profile was not rerun on real nodes, and every set of owners still has a capacity above which it refuses calls. How much the [barriers of snapshots](hot-record-snapshots-fail.md) lower it was not measured.
+
+**Test.** `SaturatedOwnerScenarioTest#oneRecordTakesAsManyAddsAsDistinctRecords`.

@@ -20,6 +20,7 @@ import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.MessageParts;
@@ -245,6 +246,11 @@ final class LockService {
         message,
         Message.newBuilder().setVotes(body.setNetworkTimeMillis(peer.clock().getMillis())));
     Set<ByteString> recipients = listCopyRecipients(request);
+    if (!Iterables.any(
+        votes, vote -> Escrow.permitsTimestamp(vote, Records.getOfferedTimestamp(request)))) {
+      // R11: the backups would not count these votes.
+      recipients.retainAll(ImmutableList.of(request.getLearner()));
+    }
     if (recipients.isEmpty()) {
       return;
     }

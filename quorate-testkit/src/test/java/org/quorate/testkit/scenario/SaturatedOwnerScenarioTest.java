@@ -30,7 +30,6 @@ class SaturatedOwnerScenarioTest extends Scenario {
   private Iterator<SimulatedClient> clients;
 
   @Test
-  @ExpectedToFail(value = "hot-record-overload", withExceptions = KnownBugError.class)
   void oneRecordTakesAsManyAddsAsDistinctRecords() {
     startSlowCluster(/* nodeCount= */ 7, /* clientCount= */ 40, /* cpuSlowdown= */ 16);
     runLoad(100, 10, index -> createIncrement("counter/" + index))
@@ -38,7 +37,7 @@ class SaturatedOwnerScenarioTest extends Scenario {
 
     List<Call> adds = runLoad(100, 20, index -> createIncrement(KEY));
 
-    throwIfRefusedAsUnavailable(adds);
+    adds.forEach(Scenario::assertCommitted);
   }
 
   @Test

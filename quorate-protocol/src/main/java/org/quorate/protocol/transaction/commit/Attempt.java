@@ -344,7 +344,7 @@ public final class Attempt implements RegisterCall.Listener {
     LockRequest.Builder request =
         requests.createLockRequest(isReadLocked ? 0 : requests.computeVoteTimestamp());
     // R11: backups save half a round trip, and about double the owners' messages.
-    if (writeSet.hasConditions() && !(isReadLocked && context.requester().hasRecentOverload())) {
+    if (writeSet.hasConditions() && !context.requester().hasRecentOverload()) {
       // The next waiter then needs the fastest accepts, and not that of the slowest backup.
       request.addAllBackups(
           owners.selectDecisionOwners(sendsCopies() ? Shards.OWNER_COUNT : BACKUP_COUNT));
