@@ -29,7 +29,10 @@ Limits of 1.3 and 1.5 s settled fewer IDs. Delaying an abort's proposal without 
 At a138e737, 1,912 were late. Under the backlog the slow owner receives about 4 lock requests and 3 proposals for each abort that it finishes. Without any proposal
 without votes 1,280 were late; with that and a window of at most 192, 1,495; with that and half the growth below 1.5 s, 1,814. None was kept.
 
-**What remains.** Writes can still be refused, because the slow owner admits no call while its jobs wait, and a resolution took up to 15 s. IDs that nobody asks for stay late. The slow owner handles about 1,100 messages a second, and an abort takes at least 5, so these would need
+**Writes were refused** for as long as the backlog lasted, because the slow owner admitted no call while its jobs waited. That wait now leaves new calls about a quarter of the capacity.
+Seeds 1 to 6 refused 3 to 26 of 40 writes just before that change, and none with it. A flood of orphans is still limited to what the owners can settle (`admitsNoMoreOrphansThanItCanAbort`).
+
+**What remains.** A resolution took up to 15 s. IDs that nobody asks for stay late. The slow owner handles about 1,100 messages a second, and an abort takes at least 5, so these would need
 14 s at best, and a slower owner any longer. The owners reach about a third of that rate. Admission would have to follow the slowest owner, so that one slow node
 would limit its shards, or one message would have to abort many IDs. Neither was tried.
 
@@ -38,6 +41,6 @@ would limit its shards, or one message would have to abort many IDs. Neither was
 The first required all 40 writes to commit, which its seed did by chance: a change that adds three messages to each commit left 39, with 2 of 5 seeds.
 A limit of 2 refusals was chance too: seeds 1 to 8 had 0 to 14, and 4 of 10 exceeded it. A trace showed the slow owner's rejections.
 The test now runs four seeds. Each refusal must follow an owner's report of overload, its repetition must commit, and at most a quarter of the writes may be refused.
-Without the fix, 6 of 8 seeds fail the other assertions, and the two others refuse 18 and 20 of 40. `refusesNoWriteDuringBacklog` keeps the strict form as an expected failure.
+Without the fix, 6 of 8 seeds fail the other assertions, and the two others refuse 18 and 20 of 40. `refusesNoWriteDuringBacklog` has the strict form, with eight seeds.
 
-**Open conditions.** An owner fails while thousands of IDs have no outcome, and the remaining quorum needs a node that is many times slower. The IDs that nobody asks for settle late, and some writes to their keys are refused.
+**Open conditions.** An owner fails while thousands of IDs have no outcome, and the remaining quorum needs a node that is many times slower. The IDs that nobody asks for settle late.

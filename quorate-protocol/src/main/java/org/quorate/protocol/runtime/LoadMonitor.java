@@ -20,8 +20,11 @@ public final class LoadMonitor {
   /** At this delay a node admits no new call. */
   public static final long MAX_DELAY_MILLIS = 400;
 
-  /** A node whose settlement jobs wait this long admits no new call either. */
+  /** The wait of settlement jobs that corresponds to {@link #MAX_DELAY_MILLIS}. */
   private static final long MAX_JOB_WAIT_MILLIS = 2_000;
+
+  /** Leaves new calls about a quarter of the capacity, because a backlog can last for a minute. */
+  private static final long MAX_JOB_DELAY_MILLIS = 350;
 
   /** The recovery and the abort of an orphan cost about as much as this many first-round keys. */
   private static final int ORPHAN_COST_KEY_COUNT = 5;
@@ -150,7 +153,7 @@ public final class LoadMonitor {
   }
 
   private static long convertJobWait(long waitMillis) {
-    return Math.min(waitMillis * MAX_DELAY_MILLIS / MAX_JOB_WAIT_MILLIS, MAX_DELAY_MILLIS);
+    return Math.min(waitMillis * MAX_DELAY_MILLIS / MAX_JOB_WAIT_MILLIS, MAX_JOB_DELAY_MILLIS);
   }
 
   private long getJobDelayMillis() {

@@ -92,11 +92,10 @@ class OrphanOverloadScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "slow-quorum-inherits-orphans", withExceptions = KnownBugError.class)
   void refusesNoWriteDuringBacklog() {
     for (long seed = 1; seed <= 8; seed++) {
       orphanIds.clear();
-      KnownBugError.throwIf(!writeDuringBacklog(ClusterSettings.createDefault(seed)).isEmpty());
+      assertThat(writeDuringBacklog(ClusterSettings.createDefault(seed))).isEmpty();
     }
   }
 
