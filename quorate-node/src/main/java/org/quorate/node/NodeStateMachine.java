@@ -104,7 +104,7 @@ public final class NodeStateMachine implements MessageHandler {
             environment.random(),
             environment.counters(),
             environment.load());
-    Requester requester = new Requester(forwarding);
+    Requester requester = new Requester(forwarding, settings.self());
     store = new NodeStore(storage, environment::getMonotonicMillis);
     store.setSyncDurations(environment.counters().getHistogram("sync"));
     StoreDamage damage = StoreDamage.takeReports(store);

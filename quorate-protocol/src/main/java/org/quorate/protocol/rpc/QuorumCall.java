@@ -46,8 +46,6 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   /** After an outage, this transmission of a call starts a lookup. */
   private static final int OUTAGE_LOOKUP_SEND_COUNT = 2;
 
-  private static final long MAX_LATE_SAMPLE_MILLIS = 1_000;
-
   /** One key of a call. */
   public static final class Target<T> {
     private final ByteString key;
@@ -307,15 +305,28 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   protected final void sampleTimes(Peer sender, long networkMillis, long heldMillis) {
     long roundTripMillis = Math.max(getElapsedMillis() - heldMillis, 0);
     // A late reply may follow an outage, but ignoring all of them would hide a queue at the owners.
-    boolean isAmbiguous = getSendCount() > 2 && roundTripMillis > MAX_LATE_SAMPLE_MILLIS;
-    if (networkMillis == 0 || isAmbiguous || !sampledPeers.add(sender)) {
+    boolean isAmbiguous =
+        getSendCount() > 2 && roundTripMillis > RoundTripEstimator.LATE_SAMPLE_MILLIS;
+    RoundTripEstimator estimator = context.requester().getRoundTrip();
+    long nowMillis = context.getMonotonicMillis();
+    if (networkMillis == 0
+        || sampledPeers.contains(sender)
+        || (isAmbiguous && !estimator.admitLateSample(nowMillis - getElapsedMillis(), nowMillis))) {
       return;
     }
-    context.requester().getRoundTrip().addSample(roundTripMillis);
+    sampledPeers.add(sender);
+    // A node's own reply says nothing of the round trip to the other owners.
+    if (!context.requester().isLocalNode(sender) || !hasSeveralOwners()) {
+      estimator.addSample(roundTripMillis);
+    }
     context.requester().getShardLatencies().addOwnerSample(sender, roundTripMillis);
     if (sampledPeers.size() == 1 && getSendCount() == 1) {
       context.resolver().observeNetworkTime(sender, networkMillis, roundTripMillis);
     }
+  }
+
+  private boolean hasSeveralOwners() {
+    return Iterables.any(targets.values(), target -> target.getOwners().size() > 1);
   }
 
   @Override

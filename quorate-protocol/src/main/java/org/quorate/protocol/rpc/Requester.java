@@ -37,13 +37,25 @@ public final class Requester {
       new BoundedMap<>(MAX_SILENT_SHARD_COUNT);
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
 
-  /** Creates a requester with no request outstanding. */
+  private final @Nullable Peer localNode;
+
+  /** Creates the requester of a client. */
   public Requester(Environment environment) {
+    this(environment, /* localNode= */ null);
+  }
+
+  /** Creates the requester of {@code localNode}, which may be among the owners that it calls. */
+  public Requester(Environment environment, @Nullable Peer localNode) {
+    this.localNode = localNode;
     this.environment = environment;
     this.uploads = new CallWindow(environment.scheduler(), MAX_UPLOAD_BYTES, MAX_UPLOAD_BYTES);
     this.calls = new CallWindow(environment.scheduler(), MIN_CALL_COUNT, INITIAL_CALL_COUNT);
     this.silentShardCalls = new CallWindow(environment.scheduler(), MIN_CALL_COUNT, MIN_CALL_COUNT);
     this.policy = new RetryPolicy(environment);
+  }
+
+  boolean isLocalNode(Peer peer) {
+    return localNode != null && localNode.publicKey().equals(peer.publicKey());
   }
 
   /** Returns the estimate that all of this peer's requests share. */
@@ -187,7 +199,9 @@ public final class Requester {
 
     private void handleReply(Message reply) {
       close();
-      if (getSendCount() == 1 && reply.getSerializedSize() <= MAX_SAMPLED_REPLY_BYTES) {
+      if (getSendCount() == 1
+          && reply.getSerializedSize() <= MAX_SAMPLED_REPLY_BYTES
+          && !isLocalNode(peer)) {
         getRoundTrip().addSample(getElapsedMillis());
       }
       callback.accept(reply);

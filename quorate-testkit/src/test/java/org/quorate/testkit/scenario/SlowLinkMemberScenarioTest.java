@@ -2,10 +2,7 @@ package org.quorate.testkit.scenario;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
-import org.quorate.api.TransactionResult;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.LinkModel;
 
@@ -19,13 +16,11 @@ class SlowLinkMemberScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "delegate-fails-on-slow-links", withExceptions = KnownBugError.class)
   void delegateCommits() {
     startCluster(3);
 
     Call call = startPutOnSlowLinks(cluster.addClient(createMember("ada", "read,own:slot/*")));
 
-    KnownBugError.throwIf(call.awaitResult() instanceof TransactionResult.Unknown);
     assertCommitted(call);
   }
 

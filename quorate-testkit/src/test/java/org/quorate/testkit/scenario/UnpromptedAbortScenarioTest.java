@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.Message;
@@ -28,7 +27,6 @@ import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Vote;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -116,9 +114,6 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "own-replies-shorten-round-trip-estimate",
-      withExceptions = KnownBugError.class)
   void learnerAnnouncesAbortWhoseProposalItHasMissedWithOtherSeeds() {
     int queryCount = 0;
     for (long seed = 2; seed <= 6; seed++) {
@@ -126,7 +121,7 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
       queryCount += countQueriesWhileLearnersMissProposals(ClusterSettings.createDefault(seed));
     }
 
-    KnownBugError.throwIf(queryCount > 0);
+    assertThat(queryCount).isZero();
   }
 
   /** Returns the number of queries about overdue locks. */
