@@ -11,4 +11,7 @@ A locked read does not wait, because rivals wait for it.
 
 **Cost.** Such a result is late by up to 5 s, or half of its remaining timeout. A snapshot that takes longer can still be overtaken, as over UDP.
 
+**Why it needs a new feature.** A longer wait only moves the limit, to the timeout of the read. A watch that rereads the busy key alone gets no snapshot, unless it also learns that the large record is unchanged.
+The HTTP API has no read of versions without values. That read is the fix to try; it was not built.
+
 **Tests.** `HttpProgressTest#watchDeliversBesideReadsOfItsBusyKey` and `progress.test.ts`. `#slowWatchDeliversBesideReadsOfItsBusyKey`, whose snapshots take over 5 s, is expected to fail.
