@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.api.WatchState;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.Watch;
+import org.quorate.protocol.Keys;
 
 @Tag("slow")
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -40,6 +42,28 @@ class WatchListenerTest {
         client.runTransaction(
             client.createTransactionId(), transaction -> transaction.put(KEY, "booked"));
       }
+    }
+  }
+
+  @Test
+  void deliversKeysThatSharePositionAndDifferInVersion() throws Exception {
+    List<String> keys = List.of("kjcjgfkahcpkelpc", "aaallcandgnlcped");
+    assertThat(Keys.computePosition(Keys.encodeKey(keys.get(0))))
+        .isEqualTo(Keys.computePosition(Keys.encodeKey(keys.get(1))));
+    try (TestCluster cluster = TestCluster.start(1)) {
+      QuorateClient client = cluster.connectClient();
+      client.runTransaction(transaction -> transaction.put(keys.get(0), "booked"));
+      BlockingQueue<List<Long>> versions = new LinkedBlockingQueue<>();
+
+      client.watch(
+          keys,
+          records ->
+              versions.add(
+                  keys.stream()
+                      .map(key -> requireNonNull(records.get(key)).getVersion())
+                      .toList()));
+
+      assertThat(versions.poll(30, TimeUnit.SECONDS)).containsExactly(1L, 0L);
     }
   }
 

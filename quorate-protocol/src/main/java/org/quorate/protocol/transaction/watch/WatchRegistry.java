@@ -3,6 +3,7 @@ package org.quorate.protocol.transaction.watch;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -22,8 +23,10 @@ public final class WatchRegistry {
 
   private final Set<KeyWatch> watches = new LinkedHashSet<>();
 
-  /** By position, which a key shares with the hashed key of its tombstone in an export. */
-  private final SetMultimap<Long, WatchedKey> keysByPosition =
+  /**
+   * By hashed key, which is the name of a tombstone in an export. Two keys can share a position.
+   */
+  private final SetMultimap<ByteString, WatchedKey> keysByHash =
       MultimapBuilder.linkedHashKeys().linkedHashSetValues().build();
 
   private final KeyLayout layout;
@@ -63,8 +66,8 @@ public final class WatchRegistry {
       watches.forEach(watch -> watch.requireTimestamp(timestamp));
     } else if (!watches.isEmpty()) {
       for (String key : keys) {
-        keysByPosition
-            .get(computePosition(key))
+        keysByHash
+            .get(hashKey(key))
             .forEach(watched -> watched.watch().requireTimestamp(timestamp));
       }
     }
@@ -73,16 +76,12 @@ public final class WatchRegistry {
   void addWatch(KeyWatch watch) {
     Limits.checkWatchCount(watches.size());
     watches.add(watch);
-    watch
-        .getKeys()
-        .forEach(key -> keysByPosition.put(computePosition(key), new WatchedKey(watch, key)));
+    watch.getKeys().forEach(key -> keysByHash.put(hashKey(key), new WatchedKey(watch, key)));
   }
 
   void removeWatch(KeyWatch watch) {
     watches.remove(watch);
-    watch
-        .getKeys()
-        .forEach(key -> keysByPosition.remove(computePosition(key), new WatchedKey(watch, key)));
+    watch.getKeys().forEach(key -> keysByHash.remove(hashKey(key), new WatchedKey(watch, key)));
   }
 
   public void renewSubscriptions() {
@@ -90,12 +89,12 @@ public final class WatchRegistry {
   }
 
   private void requireVersion(String key, long version) {
-    keysByPosition
-        .get(computePosition(key))
+    keysByHash
+        .get(hashKey(key))
         .forEach(watched -> watched.watch().requireVersion(watched.key(), version));
   }
 
-  private long computePosition(String key) {
-    return layout.computePosition(Keys.encodeKey(key));
+  private ByteString hashKey(String key) {
+    return layout.hashKey(Keys.encodeKey(key));
   }
 }
