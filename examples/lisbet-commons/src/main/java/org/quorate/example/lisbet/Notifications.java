@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.quorate.api.ChangeCursor;
@@ -22,11 +25,14 @@ import org.quorate.client.Transaction;
  * one record for each booked slot in the lender's inbox.
  */
 final class Notifications {
+  private static final String INBOX_PREFIX = "inbox/";
+  private static final String ITEM_GROUP =
+      "(?<item>" + Booking.NAME_PATTERN + "/" + Booking.NAME_PATTERN + ")";
+  private static final String DAY_GROUP = "(?<day>\\d{4}-\\d{2}-\\d{2})";
   private static final Pattern SLOT_KEY =
-      Pattern.compile(
-          Commons.SLOT_PREFIX
-              + ("(" + Booking.NAME_PATTERN + "/" + Booking.NAME_PATTERN + ")")
-              + "/~/(\\d{4}-\\d{2}-\\d{2})");
+      Pattern.compile(Commons.SLOT_PREFIX + ITEM_GROUP + "/~/" + DAY_GROUP);
+  private static final Pattern INBOX_KEY =
+      Pattern.compile(getInboxPartition("(?<lender>[^/]+)") + ITEM_GROUP + " on " + DAY_GROUP);
 
   private Notifications() {}
 
@@ -35,11 +41,25 @@ final class Notifications {
    * an exception or a crash, the next call repeats them. Calls must not overlap.
    */
   static void pollChanges(RecordClient steward, Path cursorFile) throws IOException {
+    ChangeCursor previous =
+        Files.exists(cursorFile) ? new ChangeCursor(Files.readString(cursorFile)) : null;
+    Set<ChangeEvent.Kind> kinds = EnumSet.noneOf(ChangeEvent.Kind.class);
     ChangeCursor cursor =
         steward.readChanges(
-            Files.exists(cursorFile) ? new ChangeCursor(Files.readString(cursorFile)) : null,
+            previous,
             Commons.SLOT_PREFIX,
-            event -> handleEvent(steward, event));
+            event -> {
+              kinds.add(event.kind());
+              handleEvent(steward, event);
+            });
+    // A revival or a restore can lose a slot or its notification, and no event names a lost key.
+    boolean isReset = kinds.contains(ChangeEvent.Kind.RESET);
+    if (isReset) {
+      scanKeys(steward, Commons.SLOT_PREFIX, key -> handleSlotKey(steward, key));
+    }
+    if (isReset || previous == null) {
+      scanKeys(steward, INBOX_PREFIX, key -> handleInboxKey(steward, key));
+    }
     StateFiles.replaceFile(cursorFile, cursor.text());
   }
 
@@ -50,43 +70,65 @@ final class Notifications {
   }
 
   static String getInboxPartition(String lender) {
-    return "inbox/" + lender + "/~/";
+    return INBOX_PREFIX + lender + "/~/";
+  }
+
+  /** Passes every key under {@code prefix} to {@code listener}, or throws. */
+  private static void scanKeys(RecordClient steward, String prefix, Consumer<String> listener) {
+    steward.readChanges(
+        /* cursor= */ null,
+        prefix,
+        event -> {
+          if (event.kind() == ChangeEvent.Kind.UNAVAILABLE) {
+            throw new IllegalStateException("shard \"" + event.value() + "\" is unavailable");
+          } else if (event.kind() == ChangeEvent.Kind.KEY) {
+            listener.accept(event.value());
+          }
+        });
   }
 
   private static void handleEvent(RecordClient steward, ChangeEvent event) {
-    // The keys of a reset or unavailable shard follow later.
-    if (event.kind() != ChangeEvent.Kind.KEY && event.kind() != ChangeEvent.Kind.KEY_HASH) {
-      return;
-    }
-    // The store erases a deleted key, so each notification saves its slot's key under the digest.
-    String indexKey = "slot-key/" + event.computeKeyDigest();
-    String slotKey =
-        event.kind() == ChangeEvent.Kind.KEY
-            ? event.value()
-            : steward.getRecord(indexKey).getString();
-    if (slotKey != null) {
-      notifyLender(steward, slotKey, indexKey);
+    if (event.kind() == ChangeEvent.Kind.KEY) {
+      handleSlotKey(steward, event.value());
+    } else if (event.kind() == ChangeEvent.Kind.KEY_HASH) {
+      String slotKey = steward.getRecord(getIndexKey(event)).getString();
+      if (slotKey != null) {
+        handleSlotKey(steward, slotKey);
+      }
     }
   }
 
-  private static void notifyLender(RecordClient steward, String slotKey, String indexKey) {
+  /** The store erases a deleted key, so each notification saves its slot's key under the digest. */
+  private static String getIndexKey(ChangeEvent event) {
+    return "slot-key/" + event.computeKeyDigest();
+  }
+
+  private static void handleSlotKey(RecordClient steward, String key) {
     // A modified app can create any key under the prefix, which must not stop the feed.
-    Matcher fields = SLOT_KEY.matcher(slotKey);
-    Optional<Catalog.Item> item =
-        fields.matches()
-            ? Catalog.readItem(steward, ItemId.parseText(fields.group(1)))
-            : Optional.empty();
-    if (item.isEmpty()) {
-      return;
+    Matcher fields = SLOT_KEY.matcher(key);
+    if (fields.matches()) {
+      Catalog.readItem(steward, ItemId.parseText(fields.group("item")))
+          .ifPresent(
+              item ->
+                  notifyLender(steward, item.lender(), fields.group("item"), fields.group("day")));
     }
-    String slotName = fields.group(1) + " on " + fields.group(2);
+  }
+
+  private static void handleInboxKey(RecordClient steward, String key) {
+    Matcher fields = INBOX_KEY.matcher(key);
+    if (fields.matches()) {
+      notifyLender(steward, fields.group("lender"), fields.group("item"), fields.group("day"));
+    }
+  }
+
+  private static void notifyLender(RecordClient steward, String lender, String item, String day) {
+    String slotKey = Commons.SLOT_PREFIX + item + "/~/" + day;
     // A read in the transaction would raise the slot's version, and so report it again.
     Optional<String> borrower = Commons.findBorrower(steward.getRecord(slotKey));
     TransactionResult result =
         steward.runTransaction(
             transaction -> {
-              transaction.put(indexKey, slotKey);
-              updateInbox(transaction, item.get().lender(), slotName, borrower);
+              updateInbox(transaction, lender, item + " on " + day, slotKey, borrower);
             });
     if (!result.isCommitted()
         && !(result instanceof TransactionResult.Refused refused
@@ -97,14 +139,22 @@ final class Notifications {
 
   /** Idempotent, because the feed may report one commit several times. */
   private static void updateInbox(
-      Transaction transaction, String lender, String slotName, Optional<String> borrower) {
+      Transaction transaction,
+      String lender,
+      String slotName,
+      String slotKey,
+      Optional<String> borrower) {
     String key = getInboxPartition(lender) + slotName;
     String freeText = slotName + " is no longer booked";
     String text = borrower.map(name -> name + " has booked " + slotName).orElse(freeText);
-    if (text.equals(requireNonNullElse(transaction.get(key).getString(), freeText))) {
+    String indexKey = getIndexKey(new ChangeEvent(ChangeEvent.Kind.KEY, slotKey));
+    transaction.getAll(key, indexKey);
+    if (text.equals(requireNonNullElse(transaction.get(key).getString(), freeText))
+        && (borrower.isEmpty() || transaction.get(indexKey).isPresent())) {
       transaction.decline("the inbox is up to date");
     } else {
       transaction.put(key, text);
+      transaction.put(indexKey, slotKey);
     }
   }
 }

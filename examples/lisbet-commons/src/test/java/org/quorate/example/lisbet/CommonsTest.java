@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.ChangeEvent;
 import org.quorate.api.Invite;
 import org.quorate.api.Limits;
 import org.quorate.api.OwnedValue;
@@ -334,6 +338,40 @@ class CommonsTest {
         .isEqualTo(1);
   }
 
+  /** The state after a revival has lost the creation of a slot, or a notification. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rebuildsInboxAfterResetOrWithoutCursor(boolean hasCursor) throws Exception {
+    waitUntil(() -> !pollInbox(client).isEmpty());
+    commitTransaction(
+        transaction -> {
+          transaction.delete("inbox/lisbet/~/elm/drill on 2030-06-01");
+          transaction.put("inbox/lisbet/~/elm/saw on 2030-06-02", "ada has booked the saw");
+        });
+    assertThat(Notifications.readInbox(client, "lisbet")).containsExactly("ada has booked the saw");
+    if (!hasCursor) {
+      Files.delete(directory.resolve("cursor"));
+    }
+
+    Notifications.pollChanges(createClientWithResetFeed(), directory.resolve("cursor"));
+
+    assertThat(Notifications.readInbox(client, "lisbet"))
+        .containsExactly(
+            "ada has booked elm/drill on 2030-06-01", "elm/saw on 2030-06-02 is no longer booked");
+  }
+
+  @Test
+  void notifiesOfCancellationAfterResetThatLostSlotIndex() throws Exception {
+    waitUntil(() -> !pollInbox(client).isEmpty());
+    ChangeEvent event = new ChangeEvent(ChangeEvent.Kind.KEY, Commons.getSlotKey(BOOKING));
+    commitTransaction(transaction -> transaction.delete("slot-key/" + event.computeKeyDigest()));
+
+    Notifications.pollChanges(createClientWithResetFeed(), directory.resolve("cursor"));
+    commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
+
+    waitUntil(() -> pollInbox(client).contains("elm/drill on 2030-06-01 is no longer booked"));
+  }
+
   @Test
   void sendsNoNotificationForHoldsOrInvalidSlots() throws Exception {
     Booking held = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
@@ -433,6 +471,23 @@ class CommonsTest {
   private List<String> pollInbox(RecordClient reader) throws IOException {
     Notifications.pollChanges(client, directory.resolve("cursor"));
     return Notifications.readInbox(reader, "lisbet");
+  }
+
+  /** Returns a client whose polls with a cursor report only the reset of a shard with no slot. */
+  @SuppressWarnings("unchecked")
+  private RecordClient createClientWithResetFeed() {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("readChanges") && arguments[0] != null) {
+            ((Consumer<ChangeEvent>) arguments[2])
+                .accept(new ChangeEvent(ChangeEvent.Kind.RESET, "0"));
+            return arguments[0];
+          }
+          return method.invoke(client, arguments);
+        };
+    return (RecordClient)
+        Proxy.newProxyInstance(
+            RecordClient.class.getClassLoader(), new Class<?>[] {RecordClient.class}, handler);
   }
 
   /** Polls until the test's timeout. */
