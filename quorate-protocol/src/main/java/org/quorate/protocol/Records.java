@@ -266,7 +266,11 @@ public final class Records {
   public static Receipt redactReceipt(Receipt receipt) {
     return receipt.getAborted()
         ? receipt
-        : receipt.toBuilder().clearRequestFingerprint().clearFirstWritePosition().build();
+        : receipt.toBuilder()
+            .clearRequestFingerprint()
+            .clearFirstWritePosition()
+            .clearWritePrefixes()
+            .build();
   }
 
   /** Returns {@code decision} with the result of {@link #redactReceipt}. */

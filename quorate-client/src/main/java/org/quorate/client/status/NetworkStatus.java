@@ -56,7 +56,7 @@ public record NetworkStatus(
 
   /**
    * Returns the current configurations that serve no application, because a new network lacks three
-   * owners, a revival has not finished, or an empty shard awaits an import.
+   * owners, a revival or an adoption has not finished, or an empty shard awaits an import.
    */
   public Set<Configuration> findClosedConfigurations() {
     Set<Configuration> closed = new LinkedHashSet<>();
@@ -65,6 +65,7 @@ public record NetworkStatus(
         Configuration configuration = role.getConfiguration();
         if ((configuration.getAwaitsOwners()
                 || configuration.getAwaitsImport()
+                || configuration.getAwaitsAdoptionCheck()
                 || configuration.hasPendingRevival())
             && shards.stream()
                 .anyMatch(shard -> shard.route().wire().equals(configuration.getRoute()))) {

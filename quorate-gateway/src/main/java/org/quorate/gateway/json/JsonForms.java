@@ -340,7 +340,8 @@ public final class JsonForms {
     json.writeNumberField("record_bytes", shard.recordBytes());
     for (Configuration configuration : closed) {
       if (configuration.getRoute().equals(shard.route().wire())) {
-        json.writeStringField("awaits", configuration.getAwaitsOwners() ? "owners" : "import");
+        String awaited = configuration.getAwaitsAdoptionCheck() ? "adoption_check" : "import";
+        json.writeStringField("awaits", configuration.getAwaitsOwners() ? "owners" : awaited);
         return;
       }
     }

@@ -17,6 +17,7 @@ const MAX_HANDOFF_COUNT = 100;
 export const CLOSURE_REASONS = {
   owners: "waiting for three owners",
   import: "waiting for an import",
+  adoption_check: "waiting for the check of its adoption",
 };
 
 const CONFLICT_REASON = "its histories conflict, until quorate recover --keep chooses one";

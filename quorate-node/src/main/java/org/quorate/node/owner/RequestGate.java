@@ -183,14 +183,16 @@ public final class RequestGate {
   }
 
   /**
-   * A shard that a revival has closed still serves decision records, so that other shards settle.
+   * A shard that a revival or an adoption has closed still serves decision records, so that other
+   * shards settle.
    */
   private boolean isClosed(Replica replica, Peer sender, Message message, long position) {
     Configuration configuration = replica.getConfiguration();
     if (configuration.hasPendingRevival()) {
       return !isWriteDelivery(sender, message) && usesRecords(message, position);
     }
-    if (configuration.getAwaitsOwners() || !configuration.getAwaitsImport()) {
+    boolean awaitsCheck = configuration.getAwaitsAdoptionCheck();
+    if (configuration.getAwaitsOwners() || !(awaitsCheck || configuration.getAwaitsImport())) {
       return configuration.getAwaitsOwners();
     }
     // Owners read and forward values to repair each other. They lock records only as delegates.
@@ -198,9 +200,11 @@ public final class RequestGate {
         !message.hasLockRequest()
             && Iterables.any(
                 replica.getOwners(), owner -> owner.publicKey().equals(sender.publicKey()));
-    return !isRepair
-        && !(message.getIsImport() && !sender.principal().isMember())
-        && usesRecords(message, position);
+    boolean isExempt =
+        awaitsCheck
+            ? isWriteDelivery(sender, message)
+            : message.getIsImport() && !sender.principal().isMember();
+    return !isRepair && !isExempt && usesRecords(message, position);
   }
 
   private static boolean isWriteDelivery(Peer sender, Message message) {

@@ -219,7 +219,7 @@ public final class RecordCodec {
 
   /**
    * Returns the timestamp's offset from the ID's time with the flags, the attempt, any fingerprint,
-   * and after that any position of the first write.
+   * and after that any position of the first write and the prefixes of all writes.
    */
   private static ByteString packOutcome(Record record) {
     Receipt receipt = Records.parseReceipt(record);
@@ -230,9 +230,11 @@ public final class RecordCodec {
             | (receipt.getAborted() ? ABORTED_FLAG : 0);
     long fingerprint = receipt.getRequestFingerprint();
     long position = fingerprint == 0 ? 0 : receipt.getFirstWritePosition();
+    ByteString prefixes = position == 0 ? ByteString.EMPTY : receipt.getWritePrefixes();
     byte[] packed =
         new byte
             [CodedOutputStream.computeUInt64SizeNoTag(header)
+                + prefixes.size()
                 + (fingerprint == 0 ? 1 : position == 0 ? 2 : 3) * Long.BYTES];
     CodedOutputStream output = CodedOutputStream.newInstance(packed);
     try {
@@ -243,6 +245,7 @@ public final class RecordCodec {
       }
       if (position != 0) {
         output.writeFixed64NoTag(position);
+        output.writeRawBytes(prefixes);
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -265,6 +268,7 @@ public final class RecordCodec {
               .setAborted((header & ABORTED_FLAG) != 0)
               .setRequestFingerprint(input.isAtEnd() ? 0 : input.readFixed64())
               .setFirstWritePosition(input.isAtEnd() ? 0 : input.readFixed64())
+              .setWritePrefixes(value.substring(input.getTotalBytesRead()))
               .build();
       return Record.newBuilder()
           .setKey(key)
