@@ -22,8 +22,10 @@ An independent, model-run test found two mistakes in that rule:
 **Cost.** A node that is copied to a new address needs that command or an empty directory, and counts as lost until then. A store that is damaged or restored in its own directory
 needs none, because devices change their addresses daily, unless its device number or hardware has changed too.
 
-**What remains.** A copy at its stopped original's address replaces it. It resumes no role, so no commit is lost, but clients that were meant for the copy reach the original network.
-The node has the same files and messages as after a restore of its lost directory, which [must rejoin](../../docs/recovery.md) with no command. Demanding the command for that restore too would close the case.
+**At the original's address.** A store also records the path of its directory. An unconfirmed copy stays out while that path is another directory with the same identity, as after `cp -a network restored`.
+
+**What remains.** A copy at its stopped original's address replaces it if the original's directory is on another machine, or was moved. It resumes no role, so no commit is lost, but clients that were meant for the copy reach the original network.
+The node has the same files and messages as after a restore of its lost directory, which [must rejoin](../../docs/recovery.md) with no command. Demanding the command for that restore too would close the case. That was declined: every documented restore of one node would then stay out of its network.
 A clone of a whole volume is [not recognized as a copy](cloned-volume.md), and a store of release 0.1.0 has no address.
 
-**Tests.** `CloneGuardTest`, in which `copyAtAddressOfStoppedOriginalStaysOut` is expected to fail.
+**Tests.** `CloneGuardTest`, in which `copyAtAddressOfStoppedOriginalOnOtherMachineStaysOut` is expected to fail.

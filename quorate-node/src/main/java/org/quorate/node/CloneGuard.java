@@ -2,11 +2,18 @@ package org.quorate.node;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.NodeStore;
+import org.quorate.node.storage.DataDirectory;
+import org.quorate.node.storage.DataDirectory.TextFile;
 import org.quorate.node.storage.OpenedStore;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.rpc.Requester;
@@ -22,10 +29,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a copied store at a new address out of the network until an operator confirms that it
- * replaces its original, and while that original is running. The two have one identity and one
- * secret, so the copy's clients would be routed to the original's network. Every method runs on the
- * event loop.
+ * Keeps a copied store at a new address, or beside its original's directory, out of the network
+ * until an operator confirms that it replaces its original, and while that original is running. The
+ * two have one identity and one secret, so the copy's clients would be routed to the original's
+ * network. Every method runs on the event loop.
  */
 final class CloneGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(CloneGuard.class);
@@ -33,6 +40,9 @@ final class CloneGuard {
 
   /** The address at which this store last took part in the network. */
   static final ByteString ADDRESS_KEY = NodeStore.createMetadataKey("address");
+
+  /** The path of the data directory at that time. */
+  private static final ByteString DIRECTORY_KEY = NodeStore.createMetadataKey("directory");
 
   /** Nonzero from the first start of a copy until the copy has joined the network. */
   private static final ByteString COPY_KEY = NodeStore.createMetadataKey("unchecked-copy");
@@ -45,6 +55,8 @@ final class CloneGuard {
 
   private final Scheduler scheduler;
   private final NodeStore store;
+  private final Storage storage;
+  private final Path directory;
   private @Nullable String warning;
   private ByteString recordedAddress;
   private boolean hasJoined;
@@ -55,8 +67,10 @@ final class CloneGuard {
    * @param isRelocated whether it last ran on another volume or machine, where its directory may
    *     have had the same inode number
    */
-  CloneGuard(Scheduler scheduler, OpenedStore opened, boolean isRelocated) {
+  CloneGuard(Scheduler scheduler, OpenedStore opened, Path directory, boolean isRelocated) {
     this.scheduler = scheduler;
+    this.directory = directory.toAbsolutePath();
+    storage = opened.getStorage();
     store = new NodeStore(opened.getStorage(), () -> 0);
     recordedAddress = store.getMessage(ADDRESS_KEY, PeerInfo.parser()).getPeer();
     if (!opened.isAuthentic()) {
@@ -76,13 +90,22 @@ final class CloneGuard {
 
   /**
    * Starts {@code machine}, possibly at once, unless its store is a copy at a new address that is
-   * unconfirmed or whose original answers.
+   * unconfirmed or whose original answers, or an unconfirmed copy whose original's directory
+   * remains.
    *
    * @param endpoints opens an endpoint with another key, since a message to one's own stays local
    */
   void startUnlessCloned(NodeStateMachine machine, Supplier<UdpEndpoint> endpoints) {
     Peer self = machine.getSelf();
     Peer original = recordedAddress.isEmpty() ? self : Peer.decode(recordedAddress);
+    Path originalDirectory =
+        store.getNumber(COPY_KEY) == UNCONFIRMED && original.isIdenticalTo(self)
+            ? findOriginalDirectory()
+            : null;
+    if (originalDirectory != null) {
+      reportCopy("the node in " + originalDirectory);
+      return;
+    }
     if (store.getNumber(COPY_KEY) == 0
         || original.isIdenticalTo(self)
         || !original.publicKey().equals(self.publicKey())) {
@@ -127,9 +150,30 @@ final class CloneGuard {
     return warning == null ? ImmutableList.of() : ImmutableList.of(warning);
   }
 
+  /** Returns the other directory in which this store last ran, if it still has this node. */
+  private @Nullable Path findOriginalDirectory() {
+    ByteString recorded = storage.get(DIRECTORY_KEY);
+    if (recorded == null) {
+      return null;
+    }
+    try {
+      Path other = Paths.get(recorded.toStringUtf8());
+      String identity = DataDirectory.readText(other, TextFile.IDENTITY);
+      return identity != null
+              && identity.equals(DataDirectory.readText(directory, TextFile.IDENTITY))
+              && !Files.isSameFile(other, directory)
+          ? other
+          : null;
+    } catch (IOException | InvalidPathException exception) {
+      LOGGER.debug("Cannot read the directory in which this store last ran", exception);
+      return null;
+    }
+  }
+
   private void startMachine(NodeStateMachine machine) {
     hasJoined = true;
     store.delete(COPY_KEY);
+    storage.put(DIRECTORY_KEY, ByteString.copyFromUtf8(directory.toString()));
     recordAddress(machine.getSelf());
     machine.start();
   }

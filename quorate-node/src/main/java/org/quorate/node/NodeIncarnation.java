@@ -104,6 +104,7 @@ final class NodeIncarnation {
                 new CloneGuard(
                     runtime.getLoop(),
                     store,
+                    config.dataDirectory,
                     StartLineage.hasOtherLocation(store.getStorage(), location, serialHash)));
     stateMachine =
         runtime.callOnLoop(
@@ -145,7 +146,10 @@ final class NodeIncarnation {
       throws IOException {
     NodeRuntime runtime = new NodeRuntime(directory);
     try {
-      return new NodeIncarnation(runtime, config, invite, statusExtension, leaveHandler);
+      NodeIncarnation incarnation =
+          new NodeIncarnation(runtime, config, invite, statusExtension, leaveHandler);
+      RestoreNotifier.startNotices(directory, runtime, config, invite.getGeneration());
+      return incarnation;
     } catch (IOException | RuntimeException | Error exception) {
       runtime.close();
       throw exception;

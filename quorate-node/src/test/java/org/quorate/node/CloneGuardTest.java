@@ -123,18 +123,41 @@ class CloneGuardTest {
     assertThat(joinsNetwork("original")).isTrue();
   }
 
+  @Test
+  void copyAtAddressOfStoppedOriginalStaysOutUntilConfirmed() throws Exception {
+    Files.copy(root.resolve("original/port"), root.resolve("copy/port"));
+    assertThat(joinsAtAddressOfOriginal()).isFalse();
+
+    confirmCopy("copy");
+    assertThat(joinsAtAddressOfOriginal()).isTrue();
+  }
+
+  @Test
+  void backupThatReplacesDirectoryJoinsAtItsAddress() throws Exception {
+    Files.move(root.resolve("original"), root.resolve("backup"));
+    TestFiles.copyDirectory(root.resolve("backup"), root.resolve("original"));
+
+    boolean hasJoined = joinsNetwork("original");
+
+    assumeTrue(Files.mismatch(root.resolve("original/port"), root.resolve("backup/port")) < 0);
+    assertThat(hasJoined).isTrue();
+  }
+
   /** The node sees what it would after a restore of its lost directory, which must rejoin. */
   @Test
   @ExpectedToFail(value = "copy-reaches-original", withExceptions = KnownBugError.class)
-  void copyAtAddressOfStoppedOriginalStaysOut() throws Exception {
+  void copyAtAddressOfStoppedOriginalOnOtherMachineStaysOut() throws Exception {
     Files.copy(root.resolve("original/port"), root.resolve("copy/port"));
-    try (QuorateNode copy = startNode("copy")) {
-      // Another process may have taken the port.
-      assumeTrue(Files.mismatch(root.resolve("original/port"), root.resolve("copy/port")) < 0);
-      waitForStatus(copy, status -> status.getRoutingEntryCount() > 0 || isWaiting(status));
+    Files.delete(root.resolve("original/identity"));
 
-      KnownBugError.throwIf(copy.getStatus().getRoutingEntryCount() > 0);
-    }
+    KnownBugError.throwIf(joinsAtAddressOfOriginal());
+  }
+
+  private boolean joinsAtAddressOfOriginal() throws Exception {
+    boolean hasJoined = joinsNetwork("copy");
+    // Another process may have taken the port.
+    assumeTrue(Files.mismatch(root.resolve("original/port"), root.resolve("copy/port")) < 0);
+    return hasJoined;
   }
 
   /** Containers can share a local address. The store has the public one, which does not answer. */

@@ -41,6 +41,8 @@ public final class DataDirectory implements Closeable {
     CONTROL("control"),
     /** The invite of a network whose creation has not finished. */
     PENDING_INVITE("invite.pending"),
+    /** The time of the restore that has created the network, and the invite that it replaces. */
+    REPLACED_INVITE("replaced-invite"),
     /** Present once the node has left its network for good; holds the time. */
     RETIRED("retired");
 
@@ -136,6 +138,11 @@ public final class DataDirectory implements Closeable {
   /** Returns true if the directory has a store, even an empty one. */
   public boolean hasStore() {
     return hasStore(path);
+  }
+
+  /** Returns the inode number of {@code path}, or its real path on a file system that has none. */
+  public static String readInode(Path path) throws IOException {
+    return StoreMarker.readIdentity(path).toString();
   }
 
   /** Returns true if the node in {@code directory} has left its network for good. */

@@ -94,7 +94,7 @@ final class StoreMarker {
    * Returns the inode number of {@code path}, or its real path if the file system has none. The
    * device number is omitted, because a reboot may change it.
    */
-  private static Object readIdentity(Path path) throws IOException {
+  static Object readIdentity(Path path) throws IOException {
     return path.getFileSystem().supportedFileAttributeViews().contains("unix")
         ? Files.getAttribute(path, "unix:ino")
         : path.toRealPath();
