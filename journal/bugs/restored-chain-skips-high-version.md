@@ -26,5 +26,8 @@ or if the stored version is at most 2^32 above it. `lineThatEarlierImportHasNotR
 In both, a key was imported with version 1 and then with F − 1, so it is stored at 2F − 1. The line F + 1 is the source's next one and must apply, or it is from an export between the two imports and must not.
 The same holds for a line in another network's export: that network is the source in one history, and has imported this network's export in the other.
 
+**An attempt that failed.** A floor in each line of an export would be 0 in both histories, because that network has none. The importer's half was built: every line of such an export got the floor.
+A record's copy through the other network then replaced two later commits (`RestoreTest#copyThroughAnotherNetworkReplacesNoLaterCommit`). The skip stays, as the refusal that both histories permit; it names the key.
+
 **Tests.** `RestoreTest#incrementAboveFloorReplacesRecordOfItsBase` and `laterLineOutsideExportReplacesRestoredRecord`, and `VersionFloorsTest#revivalKeepsOrderOfImportedVersionsAheadOfClock`.
 `RestoreTest#lineAboveFloorOutsideExportReplacesRestoredRecord` is expected to fail.

@@ -115,6 +115,8 @@ final class InitCommand implements Callable<Integer> {
     errors.printf(
         "Start the other nodes on empty directories. Convert their invites and those of the gateways with:%n  quorate invite --invite FILE --generation %s --bootstrap %s%n",
         invite.getGeneration(), String.join(",", invite.getBootstrapAddresses()));
+    errors.println(
+        "While this node runs, it keeps the old nodes from resuming their shards. If this is only a test, delete the file replaced-invite in its directory.");
     errors.println(RevocationAdvice.formatExportAdvice(exports));
     return invite;
   }

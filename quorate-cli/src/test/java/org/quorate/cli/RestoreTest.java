@@ -149,24 +149,57 @@ class RestoreTest {
     assertThat(connectClient(invite).exportRecords((key, record) -> {})).isEqualTo(recordCount);
   }
 
-  /** The old node and the member see what they would after a power cut. */
+  @Test
+  void returningOldNodeCommitsNothingUntilRestoreIsAbandoned() throws Exception {
+    oldNode.close();
+    QuorateNode restored = startNode("new", Invite.parse(runRestore("new", oldInvite).output()));
+    importExport(restored.getInvite());
+    QuorateNode returned = startNode("old", oldInvite);
+
+    assertStopsCommitting(returned);
+    assertThat(connectClient(restored.getInvite()).getRecord(KEY).getString()).isEqualTo("ada");
+
+    restored.close();
+    returned.close();
+    startNode("old", oldInvite);
+    assertThat(putRecord(member).isCommitted()).isTrue();
+  }
+
+  /** The first notice arrives when the old node has already resumed. */
+  @Test
+  void oldNodeThatHasResumedAfterRestoreStops() throws Exception {
+    oldNode.close();
+    Invite invite = Invite.parse(runRestore("new", oldInvite).output());
+    QuorateNode returned = startNode("old", oldInvite);
+    assertThat(putRecord(member).isCommitted()).isTrue();
+
+    startNode("new", invite);
+
+    assertStopsCommitting(returned);
+  }
+
+  /** No old node has an address in the invite of the restore, so none gets a notice. */
   @Test
   @ExpectedToFail(
       value = "restore-leaves-old-majority-serving",
       withExceptions = KnownBugError.class)
-  void returningOldNodeCommitsNothingBesideRestoredNetwork() throws Exception {
+  void unreachableOldNodeCommitsNothingBesideRestoredNetwork() throws Exception {
     oldNode.close();
-    Invite invite = startRestoredNode("new", oldInvite);
-    importExport(invite);
+    importExport(startRestoredNode("new", oldInvite.withBootstrapAddresses(List.of())));
     startNode("old", oldInvite);
 
-    boolean isCommitted =
-        connectClient(member)
-            .runTransaction(transaction -> transaction.put(KEY, "bob"))
-            .isCommitted();
+    KnownBugError.throwIf(putRecord(member).isCommitted());
+  }
 
-    assertThat(connectClient(invite).getRecord(KEY).getString()).isEqualTo("ada");
-    KnownBugError.throwIf(isCommitted);
+  private void assertStopsCommitting(QuorateNode node) throws Exception {
+    while (!node.getStatus().getWarningsList().toString().contains("has replaced this network")) {
+      Thread.sleep(20);
+    }
+    assertThat(putRecord(member).isCommitted()).isFalse();
+  }
+
+  private TransactionResult putRecord(Invite invite) throws IOException {
+    return connectClient(invite).runTransaction(transaction -> transaction.put(KEY, "bob"));
   }
 
   /**
@@ -219,7 +252,8 @@ class RestoreTest {
     QuorateClient oldClient = connectClient(member);
     assertThat(oldClient.commit(oldClient.createTransactionId(), BOOKING).isCommitted()).isTrue();
     oldNode.close();
-    Invite invite = startRestoredNode("new", oldInvite);
+    // Without the old address, the restored node sends no notice, so the old one can be read.
+    Invite invite = startRestoredNode("new", oldInvite.withBootstrapAddresses(List.of()));
 
     QuorateNode returned = startNode("old", invite);
     importExport(invite);
@@ -434,6 +468,27 @@ class RestoreTest {
 
     KnownBugError.throwIf(result.output().contains("1 skipped"));
     assertThat(client.getRecord(KEY).getString()).isEqualTo("later");
+  }
+
+  /** The other network has no floor, so its line looks like the source's next one. */
+  @Test
+  void copyThroughAnotherNetworkReplacesNoLaterCommit() throws IOException {
+    writeUnpartitionedExport(1_000, "base");
+    Invite invite = startRestoredNode("new", oldInvite);
+    importExport(invite);
+    Invite other =
+        startNode("other", QuorateNode.createSingleNodeNetwork(createConfig("other").build()))
+            .getInvite();
+    runSuccessfully("export", writeInvite(invite), exportFile.toString());
+    importExport(other);
+    runSuccessfully("export", writeInvite(other), exportFile.toString());
+    QuorateClient client = connectClient(invite);
+    client.runTransaction(transaction -> transaction.put(KEY, "later"));
+    client.runTransaction(transaction -> transaction.put(KEY, "latest"));
+
+    runSuccessfully("import", writeInvite(invite), "--overwrite-older", exportFile.toString());
+
+    assertThat(client.getRecord(KEY).getString()).isEqualTo("latest");
   }
 
   /** Release 0.3.0 imported a line of an export as it does one outside an export. */

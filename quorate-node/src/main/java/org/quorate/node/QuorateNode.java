@@ -107,6 +107,7 @@ public final class QuorateNode implements AutoCloseable {
     return createFirstNode(
         config,
         Invite.create(List.of(), genesis),
+        /* replacedInvite= */ null,
         (storage, self) ->
             NodeStateMachine.createNetwork(storage, self, genesis, new SecureRandom()));
   }
@@ -115,7 +116,9 @@ public final class QuorateNode implements AutoCloseable {
    * Like {@link #createNetwork(NodeConfig)}, for a new generation of the network of {@code
    * fullInvite}. It has the same ID, secret and genesis parameters, so every credential stays valid
    * unless {@code exports} revoke it. It serves no application until {@code quorate import} of a
-   * full export has finished, or {@code quorate recover --open} has run.
+   * full export has finished, or {@code quorate recover --open} has run. For 30 days, the node
+   * keeps the nodes at the addresses of {@code fullInvite} from resuming a shard that has lost its
+   * quorum.
    *
    * @param exports a full export of that network, and any later ones
    * @param highestVersion the highest version below 2^60 in {@code exports}. If their network had
@@ -141,6 +144,7 @@ public final class QuorateNode implements AutoCloseable {
     return createFirstNode(
         config,
         invite,
+        fullInvite,
         (storage, self) ->
             NodeStateMachine.restoreNetwork(
                 storage,
@@ -153,7 +157,10 @@ public final class QuorateNode implements AutoCloseable {
   }
 
   private static Invite createFirstNode(
-      NodeConfig config, Invite invite, BiConsumer<Storage, Peer> storeInitializer)
+      NodeConfig config,
+      Invite invite,
+      @Nullable Invite replacedInvite,
+      BiConsumer<Storage, Peer> storeInitializer)
       throws IOException {
     checkArgument(config.invite == null, "a new network has no invite yet, but the config has one");
     try (DataDirectory directory =
@@ -188,6 +195,9 @@ public final class QuorateNode implements AutoCloseable {
             store.recordIdentity();
           },
           COMMIT_TIMEOUT);
+      if (replacedInvite != null) {
+        RestoreNotifier.recordRestore(directory, replacedInvite);
+      }
       // Last, so that an interrupted creation leaves no invite to a network without a shard.
       directory.moveText(TextFile.PENDING_INVITE, TextFile.INVITE);
       return addressedInvite;

@@ -20,9 +20,12 @@ import org.quorate.node.replica.health.HeartbeatService;
 import org.quorate.node.replica.restart.ConflictReporter;
 import org.quorate.node.replica.restart.EpochProber;
 import org.quorate.node.replica.restart.ReplicaResumer;
+import org.quorate.node.replica.restart.RestoreNotices;
 import org.quorate.node.replica.retention.RetentionClock;
 import org.quorate.node.replica.retention.RetentionSweep;
 import org.quorate.node.replica.retention.RowCollector;
+import org.quorate.node.restore.AdoptionCheck;
+import org.quorate.node.restore.AdoptionPages;
 import org.quorate.node.restore.ReceiptLocks;
 import org.quorate.node.restore.RecordArchive;
 import org.quorate.node.restore.RevivalService;
@@ -60,13 +63,16 @@ public final class ShardManager {
   private final CopyManager copies;
   private final RowCollector collector;
   private final RevivalService revivals;
+  private final AdoptionCheck adoptionCheck;
+  private final RestoreNotices restoreNotices;
   private final Map<RoleId, ActiveReplica> activeReplicas = new LinkedHashMap<>();
   private final List<Runnable> drainCallbacks = new ArrayList<>();
 
   /** Creates an idle manager. */
   public ShardManager(ShardContext context, RecordArchive archive) {
     this.context = context;
-    resumer = new ReplicaResumer(context);
+    restoreNotices = new RestoreNotices(context);
+    resumer = new ReplicaResumer(context, restoreNotices);
     prober = new EpochProber(context);
     conflicts = new ConflictReporter(context);
     detector = new FailureDetector(context);
@@ -77,6 +83,7 @@ public final class ShardManager {
     copies = new CopyManager(context, this::handleCopyDropped, this::handleCopyAbandoned);
     copyServer = new CopyServer(context, copies);
     revivals = new RevivalService(context, copies);
+    adoptionCheck = new AdoptionCheck(context);
     collector =
         new RowCollector(
             context,
@@ -123,6 +130,12 @@ public final class ShardManager {
         .put(
             Message.BodyCase.RECEIPT_LOCK_REQUEST,
             (sender, message) -> ReceiptLocks.handleRequest(context, sender, message))
+        .put(
+            Message.BodyCase.ADOPTION_PAGE_REQUEST,
+            (sender, message) -> AdoptionPages.handleRequest(context, sender, message))
+        .put(
+            Message.BodyCase.RESTORE_NOTICE,
+            (sender, message) -> restoreNotices.handleNotice(message.getRestoreNotice()))
         .put(Message.BodyCase.COMMIT_LIST_REQUEST, revivals::handleCommitListRequest)
         .put(
             Message.BodyCase.CONFLICT_REPORT,
@@ -157,6 +170,8 @@ public final class ShardManager {
   public void describeReplicas(StatusReply.Builder status) {
     new ReplicaStatus(context, resumer, Maps.transformValues(activeReplicas, ActiveReplica::driver))
         .describeReplicas(status);
+    adoptionCheck.addWarning(status);
+    restoreNotices.addWarning(status);
     new DiskStatus(context).describeDisk(status);
     for (Configuration copy : collector.listFormerCopies()) {
       status.addFormerRoles(
@@ -240,6 +255,7 @@ public final class ShardManager {
     prober.handleTick();
     conflicts.handleTick();
     copies.handleTick();
+    adoptionCheck.handleTick();
     driveHandoffs();
     if (!drainCallbacks.isEmpty()
         && context.replicas().getReplicas().isEmpty()

@@ -57,6 +57,7 @@ public final class ReplicaResumer {
   }
 
   private final ShardContext context;
+  private final RestoreNotices notices;
   private final Map<RoleId, History> histories = new HashMap<>();
   private final Map<RoleId, Attempt> attempts = new HashMap<>();
 
@@ -66,8 +67,9 @@ public final class ReplicaResumer {
   /** When a co-owner last reported a second process with this identity. */
   private long duplicateMillis = Long.MIN_VALUE / 2;
 
-  public ReplicaResumer(ShardContext context) {
+  public ReplicaResumer(ShardContext context, RestoreNotices notices) {
     this.context = context;
+    this.notices = notices;
     context
         .replicas()
         .addListener(
@@ -262,6 +264,7 @@ public final class ReplicaResumer {
         && context.lineage().isTrusted(replica.getNamedIncarnation())
         && !context.replicas().getForks().isFork(replica.getStored())
         && !context.replicas().getConflicts().isStopped(replica)
+        && !notices.isNetworkReplaced()
         && !context.replicas().getForks().isDiscarded(replica.getShard())
         && !isSuperseded(replica)
         && 1 + countReplies(replica, view -> true) >= replica.getQuorumSize()
