@@ -113,13 +113,25 @@ final class NodeRetirement {
     try {
       DataDirectory.lockDirectory(directory).close();
     } catch (DataDirectory.InUseException exception) {
+      checkLockIsNotLinked();
       return;
     }
     if (!isRetired()) {
-      throw new IOException(
-          "%s is a copy: node %s runs in another directory; nothing was changed"
-              .formatted(directory, readControlFile().getLocalPeer()));
+      throw createCopyError();
     }
+  }
+
+  /** A copy made of hard links shares the lock file of its original. */
+  private void checkLockIsNotLinked() throws IOException {
+    if (ControlFile.isCopied(directory)) {
+      throw createCopyError();
+    }
+  }
+
+  private IOException createCopyError() throws IOException {
+    return new IOException(
+        "%s is a copy: node %s runs in another directory; nothing was changed"
+            .formatted(directory, readControlFile().getLocalPeer()));
   }
 
   /** A full list of eligible neighbors may omit {@code firstNode} because of its distance. */
@@ -146,6 +158,7 @@ final class NodeRetirement {
       errors.println("Started the stopped node " + node.getAddress());
       return node;
     } catch (DataDirectory.InUseException exception) {
+      checkLockIsNotLinked();
       return null;
     }
   }

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
@@ -195,8 +197,9 @@ class SiblingProcessTest {
     assertThat(directory.resolve("sibling-1/retired")).doesNotExist();
   }
 
-  @Test
-  void refusesLeaveOfCopiedSiblingWhileOriginalRuns() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesLeaveOfCopiedSiblingWhileOriginalRuns(boolean hasHardLinks) throws Exception {
     startNodes(2);
     waitForOwners(2);
     Path copy = root.resolve("copy");
@@ -204,7 +207,12 @@ class SiblingProcessTest {
       Path target = Files.createDirectories(copy.resolve(name));
       try (Stream<Path> files = Files.list(directory.resolve(name))) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
-          Files.copy(file, target.resolve(file.getFileName()));
+          Path duplicate = target.resolve(file.getFileName());
+          if (hasHardLinks) {
+            Files.createLink(duplicate, file);
+          } else {
+            Files.copy(file, duplicate);
+          }
         }
       }
     }

@@ -3,6 +3,7 @@ package org.quorate.node;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -34,11 +35,19 @@ public record ControlFile(
     }
     List<String> lines = Splitter.on('\n').splitToList(text);
     checkArgument(
-        lines.size() == 4,
+        lines.size() >= 4,
         "the file named control in %s is damaged; restart the node to rewrite it",
         dataDirectory);
     Peer peer = Peer.decode(ByteString.copyFrom(BaseEncoding.base16().decode(lines.get(2))));
     return new ControlFile(lines.get(0), lines.get(1), peer, lines.get(3));
+  }
+
+  /** Returns whether the file in {@code dataDirectory} was written in another directory. */
+  public static boolean isCopied(Path dataDirectory) throws IOException {
+    String text = Strings.nullToEmpty(DataDirectory.readText(dataDirectory, TextFile.CONTROL));
+    List<String> lines = Splitter.on('\n').limit(5).splitToList(text);
+    // The file of an earlier release has no inode number.
+    return lines.size() == 5 && !lines.get(4).equals(DataDirectory.readInode(dataDirectory));
   }
 
   /** Returns the node as a process on the same machine reaches it. */
@@ -54,7 +63,14 @@ public record ControlFile(
   void writeFile(DataDirectory directory) throws IOException {
     String peer = BaseEncoding.base16().encode(boundPeer.encode().toByteArray());
     directory.writeText(
-        TextFile.CONTROL, String.join("\n", listenAddress, advertiseAddress, peer, leaveSecret));
+        TextFile.CONTROL,
+        String.join(
+            "\n",
+            listenAddress,
+            advertiseAddress,
+            peer,
+            leaveSecret,
+            DataDirectory.readInode(directory.getPath())));
   }
 
   @Override
