@@ -102,6 +102,8 @@ final class ImportCommand extends ClientCommand {
     totalCount = input.getRecordCount();
     // The import uses sockets of its own, so this tells whether the invite reaches any node.
     client.createTransactionId();
+    long generation =
+        keepsClosed || input.hasOnlySelections() ? 0 : ShardOpening.findLatestGeneration(client);
     if (!keepsClosed) {
       ShardOpening.checkOrigin(client, input.getSummaries());
     }
@@ -151,7 +153,7 @@ final class ImportCommand extends ClientCommand {
             "this is not a full export, so closed shards stay closed; run 'quorate recover --invite FILE --open' once they are loaded");
       }
     } else if (!keepsClosed) {
-      ShardOpening.openShards(client, getErrors()::println);
+      ShardOpening.openShards(client, generation, getErrors()::println);
     }
     return ExitCodes.SUCCESS;
   }

@@ -14,6 +14,7 @@ import org.quorate.api.ExportSummary;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.wire.Configuration;
@@ -37,15 +38,36 @@ final class ShardOpening {
       String exportedId = ExportOrigin.findNetworkId(export.network());
       checkArgument(
           networkId.equals(exportedId)
-              || findAwaitingConfigurations(client.getNetworkStatus()).isEmpty(),
+              || findAwaitingConfigurations(client.getNetworkStatus()).stream()
+                  .noneMatch(Configuration::getAwaitsImport),
           "nothing was imported: the export %s, but network %s has shards that await its own export; to load this one, pass --keep-closed, and then run 'quorate recover --invite FILE --open'",
           exportedId == null ? "names no network" : "is of network " + exportedId,
           networkId);
     }
   }
 
-  /** Returns once no shard awaits an import, and passes one line for each to {@code output}. */
+  /**
+   * Returns once no shard awaits an import or the check of an adoption, and passes one line for
+   * each to {@code output}.
+   */
   static void openShards(QuorateClient client, Consumer<String> output) throws IOException {
+    openShards(client, /* maxGeneration= */ Long.MAX_VALUE, output);
+  }
+
+  /** Returns the highest generation of epochs in the network. Each revival starts a higher one. */
+  static long findLatestGeneration(QuorateClient client) {
+    return client.getNetworkStatus().listKnownRoutes().stream()
+        .mapToLong(route -> Epochs.getGeneration(route.getEpoch()))
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Like the other overload, after an import that began in {@code maxGeneration}. A shard of a
+   * later revival may lack the import's earlier batches, and stays closed.
+   */
+  static void openShards(QuorateClient client, long maxGeneration, Consumer<String> output)
+      throws IOException {
     long startNanos = System.nanoTime();
     Set<String> openedShards = new TreeSet<>();
     Set<Long> reportedShards = new HashSet<>();
@@ -54,7 +76,7 @@ final class ShardOpening {
       List<Configuration> closed = findAwaitingConfigurations(status);
       status.nodes().stream()
           .flatMap(node -> node.getRoles().stream())
-          .filter(role -> role.getConfiguration().getAwaitsImport())
+          .filter(role -> awaitsOpening(role.getConfiguration()))
           .forEach(role -> reportedShards.add(role.getConfiguration().getRoute().getShard()));
       // The owners of a closed shard's successor may not have reported its configuration yet.
       boolean isConfirmed =
@@ -72,6 +94,11 @@ final class ShardOpening {
             "could not confirm that every shard is open; check 'quorate status', and run 'quorate recover --invite FILE --open'");
       }
       for (Configuration configuration : closed) {
+        if (Epochs.getGeneration(configuration.getRoute().getEpoch()) > maxGeneration) {
+          throw new IOException(
+              "shard %s was revived during the import and may lack its records, so it stays closed; run the import again"
+                  .formatted(TextForms.formatShard(configuration.getRoute().getShard())));
+        }
         openedShards.add(TextForms.formatShard(configuration.getRoute().getShard()));
         requestOpening(client, status, configuration);
       }
@@ -80,9 +107,11 @@ final class ShardOpening {
   }
 
   private static List<Configuration> findAwaitingConfigurations(NetworkStatus status) {
-    return status.findClosedConfigurations().stream()
-        .filter(Configuration::getAwaitsImport)
-        .toList();
+    return status.findClosedConfigurations().stream().filter(ShardOpening::awaitsOpening).toList();
+  }
+
+  private static boolean awaitsOpening(Configuration configuration) {
+    return configuration.getAwaitsImport() || configuration.getAwaitsAdoptionCheck();
   }
 
   private static void requestOpening(

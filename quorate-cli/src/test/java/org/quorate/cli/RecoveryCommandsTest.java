@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -333,7 +334,7 @@ class RecoveryCommandsTest {
     List<Integer> ports = nodes.stream().map(QuorateNode::getListenPort).toList();
     closeNodes();
     Path copy = root.resolve("copy");
-    runShell("cp -a network copy");
+    runShell("cp -a network copy && rm -r network");
     assertThat(
             runCommand(
                     ExitCodes.USAGE,
@@ -517,7 +518,9 @@ class RecoveryCommandsTest {
     runCommand(ExitCodes.SUCCESS, "put", inviteOption, lostKey, "ada");
     runCommand(ExitCodes.SUCCESS, "export", inviteOption, backup);
     TransactionId id;
+    long generation;
     try (QuorateClient client = QuorateClient.connect(invite)) {
+      generation = ShardOpening.findLatestGeneration(client);
       id = client.createTransactionId(List.of(survivingKey));
       assertThat(
               client.commit(
@@ -548,6 +551,11 @@ class RecoveryCommandsTest {
                 + survivingKey
                 + "\"",
             "stays closed");
+    // An import that began before the revival has ended now.
+    try (QuorateClient client = QuorateClient.connect(invite)) {
+      assertThatThrownBy(() -> ShardOpening.openShards(client, generation, line -> {}))
+          .hasMessageContaining("was revived during the import");
+    }
 
     assertThat(runCommand(ExitCodes.ERROR, "status", inviteOption).output())
         .contains("awaits an import");
