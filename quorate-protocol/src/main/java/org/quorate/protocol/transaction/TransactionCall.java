@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -355,6 +356,11 @@ final class TransactionCall implements Attempt.Listener {
       finishCall(new TransactionResult.Expired(id));
     } else if (failure.kind() != Kind.EXPIRED) {
       retryAfterFailure(failure);
+    } else if (state != CallState.ABORTING && isNewIdBelowFutureWatermark()) {
+      context.resolver().invalidateClock();
+      refuseCall(
+          RefusalReason.UNAVAILABLE,
+          "the import of an export that is dated ahead has made the ID too old; retry with a new ID");
     } else if (state != CallState.ABORTING) {
       // The vote may be from a record's owner, which does not know whether the ID has committed.
       refuseCall(new TransactionResult.Expired(id));
@@ -380,6 +386,19 @@ final class TransactionCall implements Attempt.Listener {
               }
             });
     setOperation(read::close);
+  }
+
+  /**
+   * Returns whether no other call has used the ID, so that it has not committed, and an import has
+   * expired IDs that this client would still create. A delegate's ID stands for its member's.
+   */
+  private boolean isNewIdBelowFutureWatermark() {
+    return isOnlyUse
+        && !delegation.hasUnansweredRequest()
+        && body.getMemberTransactionId().isEmpty()
+        && Iterables.any(
+            context.routes().getRoutes(),
+            route -> route.wire().getImportWatermarkMillis() > context.clock().getMillis());
   }
 
   private void recordCommitTimestamp(long timestamp) {

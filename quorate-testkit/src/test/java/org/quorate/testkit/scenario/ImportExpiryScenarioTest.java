@@ -177,18 +177,37 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
     verifyRecord(2, "10x");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "read,write:"})
+  void firstCallOfIdleClientIsNotExpiredAfterImportOfFutureExport(String rights) {
+    SimulatedClient idleClient = importFutureExportBesideClient(rights);
+
+    assertRefused(startCommit(idleClient, APPEND), RefusalReason.UNAVAILABLE);
+
+    assertCommitted(
+        startCommit(idleClient, idleClient.createTransactionIdForKeys(List.of(KEY)), APPEND));
+    verifyRecord(3, "10xx");
+  }
+
   @Test
   @ExpectedToFail(value = "future-export-expires-new-id", withExceptions = KnownBugError.class)
-  void firstCallOfIdleClientIsNotExpiredAfterImportOfFutureExport() {
-    startCluster(3);
-    SimulatedClient idleClient = addClient();
-    long nowMillis = getCreationMillis(idleClient.createTransactionId());
-
-    markImport((nowMillis + Duration.ofHours(1).toMillis()) * 1_000);
-    runSeconds(15);
+  void firstDelegatedCallOfIdleClientIsNotExpiredAfterImportOfFutureExport() {
+    SimulatedClient idleClient = importFutureExportBesideClient("append:");
 
     KnownBugError.throwIf(
         startCommit(idleClient, APPEND).awaitResult() instanceof TransactionResult.Expired);
+  }
+
+  /** Returns a client with {@code rights} that has been idle since before the import. */
+  private SimulatedClient importFutureExportBesideClient(String rights) {
+    startCluster(3);
+    SimulatedClient idleClient = cluster.addClient(createPrincipal(rights));
+    assertCommitted(
+        startCommit(idleClient, idleClient.createTransactionIdForKeys(List.of(KEY)), APPEND));
+    long nowMillis = getCreationMillis(idleClient.createTransactionId());
+    markImport((nowMillis + Duration.ofHours(1).toMillis()) * 1_000);
+    runSeconds(15);
+    return idleClient;
   }
 
   @Test
