@@ -54,7 +54,7 @@ public final class AccessPolicy {
   private static final int MAX_UPLOAD_BYTES = 4 << 20;
   private static final long UPLOAD_CHARGE_MILLIS = 2_000;
   private static final int MAX_PROPOSAL_BYTES = 64 * 1_024;
-  private static final int MAX_RECEIPT_BYTES = 20;
+  private static final int MAX_RECEIPT_BYTES = 23 + Character.BYTES * Limits.MAX_RECORD_COUNT;
   private static final int MAX_SUBJECT_COUNT = 512;
   private static final int VERIFIED_ATTEMPT_SLOT_COUNT = 1_021;
 

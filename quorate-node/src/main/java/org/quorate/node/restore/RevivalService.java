@@ -131,7 +131,8 @@ public final class RevivalService {
     if (replica == null) {
       return Result.FAILED;
     }
-    if (replica.getConfiguration().getAwaitsImport()) {
+    if (replica.getConfiguration().getAwaitsImport()
+        || replica.getConfiguration().getAwaitsAdoptionCheck()) {
       replica.getHandoff().requestOpening();
     }
     return Result.PENDING;
