@@ -178,6 +178,19 @@ final class NodeIncarnation {
     }
   }
 
+  /** Asks whether another node can take a shard. Completes when the event loop is free. */
+  CompletableFuture<Boolean> checkReplaceableRoles() {
+    try {
+      return runtime
+          .getLoop()
+          .submit(
+              () ->
+                  buildStatus().getRolesList().stream().anyMatch(StatusReply.Role::getReplaceable));
+    } catch (RejectedExecutionException exception) {
+      return CompletableFuture.completedFuture(false);
+    }
+  }
+
   /** Returns {@link NodeStateMachine#isRepaired}, or false if the state machine has stopped. */
   boolean isRepaired() {
     try {

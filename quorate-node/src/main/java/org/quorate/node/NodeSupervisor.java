@@ -137,6 +137,10 @@ final class NodeSupervisor {
     return status.build();
   }
 
+  CompletableFuture<Boolean> checkReplaceableRoles() {
+    return incarnation.checkReplaceableRoles();
+  }
+
   ControlFile createControlFile() {
     return new ControlFile(
         NodeConfig.formatAddress(config.listenAddress),
@@ -183,14 +187,16 @@ final class NodeSupervisor {
     return request;
   }
 
-  /** Stops the incarnation until {@code request} is resumed, and waits for the stop. Idempotent. */
-  void pauseNode(Pause request) {
+  /**
+   * Stops the incarnation until {@code request} is resumed. The result completes after the stop,
+   * which waits for the disk operations in progress. Idempotent.
+   */
+  CompletableFuture<?> pauseNode(Pause request) {
     if (request.drainEnded().complete(null)) {
       wakeUps.release();
     }
-    CompletableFuture.anyOf(
-            request.stopped(), request.resumed(), retirement.exceptionally(error -> null))
-        .join();
+    return CompletableFuture.anyOf(
+        request.stopped(), request.resumed(), retirement.exceptionally(error -> null));
   }
 
   void resumeNode() {

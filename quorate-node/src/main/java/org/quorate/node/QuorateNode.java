@@ -62,6 +62,7 @@ public final class QuorateNode implements AutoCloseable {
   static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final long SHUTDOWN_POLL_MILLIS = 100;
+  private static final Duration PAUSE_STOP_TIMEOUT = Duration.ofMillis(4_500);
 
   private final NodeSupervisor supervisor;
   private final Invite invite;
@@ -369,17 +370,20 @@ public final class QuorateNode implements AutoCloseable {
   /**
    * Hands off shards like {@link #shutDown}, and then stops all traffic, timers and disk access
    * until {@link #resume}, as for a low battery or a metered link. The data directory stays locked.
-   * Idempotent.
+   * Returns within 5 s after {@code timeout}; a disk operation that hangs for longer ends in the
+   * background. Idempotent.
    */
   public void pause(Duration timeout) throws InterruptedException {
     checkTimeout(timeout);
     CompletableFuture<Void> handedOff = new CompletableFuture<>();
     NodeSupervisor.Pause request = supervisor.startPause(() -> handedOff.complete(null));
+    CompletableFuture<?> stopped;
     try {
       awaitHandoffs(handedOff, timeout);
     } finally {
-      supervisor.pauseNode(request);
+      stopped = supervisor.pauseNode(request);
     }
+    awaitCompletion(stopped, PAUSE_STOP_TIMEOUT);
   }
 
   /**
@@ -393,12 +397,14 @@ public final class QuorateNode implements AutoCloseable {
   private void awaitHandoffs(CompletableFuture<?> handedOff, Duration timeout)
       throws InterruptedException {
     long startNanos = System.nanoTime();
-    boolean isFinished = false;
-    while (!isFinished) {
-      isFinished =
-          awaitCompletion(handedOff, Duration.ofMillis(SHUTDOWN_POLL_MILLIS))
-              || System.nanoTime() - startNanos >= timeout.toNanos()
-              || getStatus().getRolesList().stream().noneMatch(StatusReply.Role::getReplaceable);
+    while (!awaitCompletion(handedOff, Duration.ofMillis(SHUTDOWN_POLL_MILLIS))) {
+      Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
+      CompletableFuture<Boolean> isReplaceable = supervisor.checkReplaceableRoles();
+      if (remaining.isNegative()
+          || !awaitCompletion(isReplaceable, remaining)
+          || !isReplaceable.join()) {
+        return;
+      }
     }
   }
 

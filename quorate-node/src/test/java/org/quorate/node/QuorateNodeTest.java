@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +25,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Invite;
 import org.quorate.node.storage.FaultyEngine;
 import org.quorate.node.storage.TestFiles;
@@ -285,6 +290,53 @@ class QuorateNodeTest {
     }
 
     engine.fullFileName = "";
+    verifyRecord(node);
+  }
+
+  /** A checkpoint writes on a worker, and a page is read on the event loop. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pauseReturnsWhileDiskHangsAndKeepsDirectoryLocked(boolean blocksEventLoop) throws Exception {
+    founder.close();
+    FaultyEngine engine = new FaultyEngine();
+    AtomicReference<Runnable> beforeSend = new AtomicReference<>(() -> {});
+    QuorateNode node =
+        startNode(
+            configureNode("founder")
+                .setStorageEngine(engine)
+                .setNetworkConditions(
+                    (from, to, size) -> {
+                      beforeSend.get().run();
+                      return 0;
+                    }));
+    CountDownLatch hangStarted = new CountDownLatch(1);
+    CountDownLatch hangEnded = new CountDownLatch(1);
+    Runnable hang =
+        () -> {
+          hangStarted.countDown();
+          Uninterruptibles.awaitUninterruptibly(hangEnded);
+        };
+    try (LoopbackClient client = new LoopbackClient(invite)) {
+      if (blocksEventLoop) {
+        beforeSend.set(hang);
+        while (hangStarted.getCount() > 0) {
+          client.readSnapshot("key", /* timeoutMillis= */ 500);
+        }
+      } else {
+        engine.beforeTransaction = hang::run;
+        client.putValue("other", "value");
+      }
+      hangStarted.await();
+
+      assertTimeoutPreemptively(Duration.ofSeconds(30), () -> node.pause(Duration.ofSeconds(1)));
+
+      assertThatIOException()
+          .isThrownBy(() -> startNode(configureNode("founder")))
+          .withMessageContaining("founder is in use by another node");
+    } finally {
+      hangEnded.countDown();
+    }
+    node.resume();
     verifyRecord(node);
   }
 

@@ -25,7 +25,7 @@ public final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
   volatile TransactionBody beforeWalFlush = () -> {};
 
   /** Runs before each transaction. */
-  volatile TransactionBody beforeTransaction = () -> {};
+  public volatile TransactionBody beforeTransaction = () -> {};
 
   /** Runs when a reader has kept SQLite from moving all of its WAL to the database file. */
   volatile TransactionBody afterBlockedWalFlush = () -> {};
