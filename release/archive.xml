@@ -55,6 +55,9 @@
         <include>quorate-testkit/src/main/resources/**</include>
       </includes>
       <excludes>
+        <!-- These need the repository's parent POM. -->
+        <exclude>examples/*/run</exclude>
+        <exclude>examples/*/pom.xml</exclude>
         <exclude>**/target/**</exclude>
         <exclude>**/node_modules/**</exclude>
         <exclude>**/dependency-reduced-pom.xml</exclude>
