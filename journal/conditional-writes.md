@@ -34,7 +34,8 @@ A contended record pays that delay for each rival. Its next waiter also needed t
 | 7 real nodes, 2 bookings/s: commits of 60; median | 60; 0.9 s | 53; 10.0 s | 60; 4.4 s |
 | The same at 5/s: commits of 150 | 104 | 58 | 69 |
 
-Each real figure is one run. The first two columns of those are from an independent, model-run test of e081b48a and f5a814c6.
+With 4, 10 and 20 writers in a closed loop, another model-run test of real nodes at 9205964b measured 1.36, 1.64 and 1.72 commits a second, and 1.96 to 2.52 at e081b48a.
+Each real figure is one run. The first two columns of the table's are from an independent, model-run test of e081b48a and f5a814c6.
 Assuming 2 round trips for each queued commit, in place of 4/3, refused more calls and committed fewer, so that estimate stays.
 
 Conditions also made [`overload-collapse`](bugs/overload-collapse.md) worse, until read-locked writes stopped using backups under overload.

@@ -352,8 +352,9 @@ class RepairDelayScenarioTest extends Scenario {
   }
 
   /**
-   * Returns the owners that have a value 60 s after missing its deletion. Each owner compares with
-   * random co-owners, so the deletion is repeated until one is stale.
+   * Returns the owners that have a value 50 s after missing its deletion, which leaves 10 s of the
+   * minute for the checkpoint that erases it. Each owner compares with random co-owners, so the
+   * deletion is repeated until one is stale.
    */
   private List<SimulatedNode> listStaleOwnersAfterDeletions(int cutOffCount, int maxRoundCount) {
     startCluster(7);
@@ -368,7 +369,7 @@ class RepairDelayScenarioTest extends Scenario {
       assertCommitted(startCommit(client, TransactionRequest.newBuilder().delete(key).build()));
       runSeconds(1);
       partition.remove();
-      runSeconds(60);
+      runSeconds(49);
       staleOwners =
           cluster.getOwners(key).stream()
               .filter(owner -> getStoredRecord(owner, key).hasValue())
