@@ -1,8 +1,7 @@
 # Promises
 
-This is a model-compiled list of what the project's requirements and the documents promise; a `.java` source means that class's Javadoc.
-The source CHANGELOG.md means its text at commit a37714e0.
-The [known issues](../README.md#known-issues) are the open bugs that break them. Labels are stable, so their numbers have gaps.
+This is a model-compiled list of what the requirements and the documents promise. The [known issues](../README.md#known-issues) are the open bugs that break them.
+README and CHANGELOG are at the root, other `.md` files are under `docs/`, and a `.java` source is Javadoc. The labels' numbers have gaps.
 
 ## The requirements
 
@@ -14,269 +13,284 @@ The [known issues](../README.md#known-issues) are the open bugs that break them.
 - B6 "Orphaned locks. About 1 in 3 phones drops mid-transaction. If locks wait for a generous timeout, 5% hot records freeze and throughput collapses."
 - B7 "Owner drift. With 10% of peers leaving each hour, a record's closest group changes every few minutes. Commit can reach peers that never saw the pending step."
 - B8 "Ambiguous timeouts. At 300 ms tail delay, 1 to 2% of commit messages time out. Blind retries then double-apply, or replicas split their votes."
-- B9 "a transactional key-value store that lives on an open peer-to-peer network"; "200,000 phones and laptops, about 40,000 online at once. It holds 5 million records"; "At peak it runs 3,000 transactions per second."
+- B9 "200,000 phones and laptops, about 40,000 online at once. It holds 5 million records"; "At peak it runs 3,000 transactions per second."
 - B10 "up to 1,000 node processes on the test machines, with injected 50 to 300 ms delays, packet loss and steady churn."
 - B11 "A durable decision record, also stored in the network, lets any peer settle a transaction whose coordinator vanished."
 
-## Transactions and results
+## Transactions
 
-- T1 Commits are strictly serializable, and raise the version of every record read, expected or written. (docs/guarantees.md)
-- T2 A refused ID has not committed and never will. (docs/guarantees.md)
-- T3 A wrong `expect` (0: never existed) gives `conflict`/`version_mismatch` with the key. (docs/command-line.md)
-- T4 `add` (absent is 0) and `append` fail as `guard` with key and kind: `below_minimum`, `above_maximum`, `not_a_number`, `value_too_large`, `version_exhausted`. (docs/command-line.md)
-- T5 `retryable` is true only for `unavailable`, `aborted`, and a contended or kindless `conflict`. (docs/command-line.md)
-- T6 Concurrent `add`s all commit unless they break a bound; `append`s all commit, in one order. Rivals queue oldest first. (docs/java-api.md)
-- T7 `decline` or an exception writes nothing; the exception is rethrown. (docs/java-api.md)
-- T8 A contended call whose turn would come too late is refused with `conflict`; a function of a few seconds does not starve against guarded updates. (docs/java-api.md, CHANGELOG.md)
-- T9 `guard` is reported only if the update really breaks its guard. (docs/protocol/transactions.md)
-- T10 The reads behind a decline, an exception, or a refusal for a guard, a version or a right are strictly serializable; otherwise the function reruns or the call is `unavailable` or `conflict`. (docs/guarantees.md)
+- T1 Commits are strictly serializable, and raise every version read or written. (guarantees.md)
+- T2 A refused ID never commits. (guarantees.md)
+- T3 A wrong `expect` gives `version_mismatch` and the key; 0 means never existed. (command-line.md)
+- T4 A broken `add` or `append` gives `guard`, its kind and the key. (command-line.md)
+- T5 Only `unavailable`, `aborted` and a contended or kindless `conflict` are retryable. (command-line.md)
+- T6 Concurrent `add`s within bounds all commit. So do `append`s, in one order. (java-api.md)
+- T7 A decline or exception writes nothing. (java-api.md)
+- T8 Readers of one record queue oldest first; a late turn gives `conflict`. (java-api.md)
+- T9 `guard` is reported only if the guard really breaks. (protocol/transactions.md)
+- T10 Overlapping appends commit at any network size, and with a node down. (java-api.md, CHANGELOG)
+- T11 A busy key starves neither a gateway's function nor its writer's watch. (http-api.md, java-api.md)
+- V1 `declareWrites` changes no result; with one `getAll`, a commit takes two and a half round trips. (java-api.md)
+- V2 A Java function's `add`s or `append`s to one key stay one guarded update, with no read. (guarantees.md)
+- V3 Overlapping guarded updates usually need no extra round, and commit if their client vanishes after its proposal. Readers write no records. (guarantees.md)
+- V13 A contended record commits 1.4 to 1.7 times a second at wide-area delays. (java-api.md)
 
-## IDs and retries
+## IDs
 
-- I1 An ID applies once across all calls and clients; a repeat is committed with `by_earlier_call`. (docs/guarantees.md)
-- I2 Another request under a committed ID writes nothing: `TransactionIdReusedException`, exit 2, `id_reused`. (docs/guarantees.md)
-- I3 Resolving is final and aborts an uncommitted ID. A peek changes nothing, and finds every stored outcome that a call has reported. (docs/guarantees.md)
-- I4 A bound ID commits only on its client; elsewhere it gives the earlier commit or `ABORTED`. A portable ID (any UUIDv7) commits anywhere. (docs/guarantees.md)
-- I5 Outcomes last 7 days (`--retention`) of elapsed time; then the ID is expired and cannot commit. An ID further ahead than that is an input error. (docs/guarantees.md)
-- I6 Wrong clocks neither delete outcomes early nor expire new IDs. (CHANGELOG.md)
-- I7 An ID whose receipt a quorum has locked has an outcome within 30 s, unprompted, and leaves no lock. (docs/guarantees.md)
-- I8 A client that vanishes before its function ends leaves an aborted transaction, 15 s after its last message. A minority that is cut off cannot abort a running call. (docs/protocol/attempt-recovery.md)
+- I1 An ID applies once across all clients; a repeat has `by_earlier_call`. Without that flag, the function's last execution is the stored one. (guarantees.md)
+- I2 Another request under a committed ID writes nothing and gets `id_reused`. (guarantees.md)
+- I3 Resolving is final and aborts an open ID. A peek changes nothing and finds every reported outcome. (guarantees.md)
+- I4 A bound ID commits only on its client, a portable one anywhere. (guarantees.md)
+- I5 Outcomes last 7 days of elapsed time. The ID then expires and cannot commit. (guarantees.md)
+- I6 Wrong clocks expire nothing early. (protocol/retention.md)
+- I7 An ID whose receipt a quorum locked settles unprompted in 30 s, and leaves no lock. A running client aborts any other unknown ID after 20 s. (guarantees.md)
+- I8 A silent ID is aborted after 15 s. A cut-off minority cannot abort a running call. (protocol/attempt-recovery.md)
+- I9 An offline ID that is ahead by over half the timeout is refused; a new ID succeeds. A library's UUID may be 5 s ahead without a wait. (guarantees.md)
+- V6 Lock holders report a released, unanswered ID after 7 s. (protocol/attempt-recovery.md)
 
-## Reads, snapshots and watches
+## Reads and watches
 
-- R1 Snapshots, watches and exports are strictly serializable: they have every commit acknowledged before they began. (docs/guarantees.md)
-- R2 One execution reads one snapshot, even if discarded, plus its own writes. Only a discarded one may see two unrelated, concurrent commits out of real-time order. (Transaction.java)
-- R3 A watch gives the current state, then snapshots with no lower and at least one higher version; it may skip versions. After a fork it returns to the network's records. (QuorateClient.java, docs/guarantees.md)
-- R4 A watch never falls below what its own client has read or committed. (docs/guarantees.md)
-- R5 `DISCONNECTED` comes within about 25 s (45 s if some owner answers); the watch reconnects, with missed changes before `CONNECTED`. (docs/java-api.md)
-- R6 Past 32,768 subscriptions on an owner, a watch is `POLLING` and lags at most 20 s. (docs/java-api.md)
-- R7 Listener calls never overlap, may close the watch, and may throw without ending it. (Watch.java, docs/java-api.md)
-- R8 An idle watch needs under 2 MB a day. (CHANGELOG.md)
-
-## Faults and availability
-
-- F1 With 3-4, 5-6 or 7+ nodes, a shard has 3, 5 or 7 owners and may lose 1, 2 or 3 at once. (docs/operations.md)
-- F2 Commits continue with a minority killed, paused, cut off, full, wiped, rolled back, corrupt or duplicated, and with lost, replayed or altered datagrams. (docs/guarantees.md)
-- F3 Without a majority, new transactions are `unavailable` and reads fail; other shards serve. (docs/guarantees.md, docs/recovery.md)
-- F4 Within 30 s of any fault's end, full restart and full disks included, commits resume with no operator; shards regain their owners; no node exceeds a 256 MiB heap. (docs/guarantees.md)
-- F5 A killed or frozen client's attempt is settled by the owners; thawed, it reports that outcome, retries or says unknown. (docs/guarantees.md)
-- F6 Under overload calls wait; one that would wait over a quarter of its timeout, or 5 s, is `unavailable`. After the first 3 s most refusals take a round trip or 500 ms. One flooding sender does not stop others. (docs/guarantees.md)
-- F7 Silent, slow, lossy or stalled owners are replaced (1 of 7 in about 11 s); one cut link replaces nobody. Shards shrink to 3 owners and grow back. (docs/protocol/ownership.md)
-- F8 After a power cut, up to 7 nodes serve after 4 s, or 11 s if an owner is away. A restart within seconds causes no copy. (CHANGELOG.md)
-- F9 A new network serves nothing below 3 nodes, unless `--single-node`. A node may own shards after 30 s, if reachable. (docs/operations.md)
-- F10 A node keeps its identity across address changes; host names are resolved again; IPv4 and IPv6 work at once. (docs/operations.md)
-- F11 In a partition, a shard serves only clients that reach a majority of its owners. (docs/guarantees.md)
-- F12 Newcomers and one household get no majority of a shard, if other peers allow it. (docs/protocol/ownership.md)
-- F13 Wrong clocks affect progress only, and only while no majority of nodes agrees on the time. (docs/guarantees.md)
-
-## Storage and erasure
-
-- S1 A kill or power loss keeps every acknowledged write. A full or hung disk acknowledges nothing and needs no restart. (docs/storage.md)
-- S2 A damaged or deleted store file causes no wrong answer, also while running; co-owners repair it. (CHANGELOG.md)
-- S3 Deleted values leave running owners' files within a minute (usually 10 s, replaced ones too); a tombstone has no key text. (CHANGELOG.md, docs/storage.md)
-- S4 Over `--disk-limit` a node refuses new data, accepts deletions, hands off, and takes no shard until 10 minutes under it. (docs/storage.md)
-- S5 A node refuses a locked or retired directory, another network's invite, and roles without `identity`. (docs/storage.md)
-- S6 `mv`, `chmod -R` and `chown -R` of a stopped node are not a copy; a restore by a plain `cp` or `rsync` is. A copied store rejoins by handoff. (docs/storage.md)
-- S7 Every start verifies all pages. After an internal error a node restarts from its store within 0.1 to 30 s. Logs and `status` name storage faults. (docs/storage.md)
-- S8 A node deletes no record that the current owners may lack. It writes them to `set-aside/` in the import format, and `status` says so. (docs/storage.md)
-
-## Java client and outbox
-
-- J1 The client is thread-safe. Blocking calls return within the timeout (20 s) and defer interrupts. (QuorateClient.java)
-- J2 `close` is idempotent; transactions in flight end `Unknown`; later calls throw `IllegalStateException`. (QuorateClient.java)
-- J3 Past 256 async calls, futures fail with `RejectedExecutionException`, having sent nothing. Callbacks may block. (QuorateClient.java)
-- J4 Conflicts rerun the function until the timeout. A nested transaction on a key it read throws `IllegalStateException`; one on another thread gets the function refused with `CONFLICT`. (QuorateClient.java)
-- J5 The outbox stores each ID before use and reports it after a restart, oldest first; labeled IDs (4,096 bytes) stay until acknowledged. (QuorateClient.java)
-- J6 With 4,096 stored IDs or a failed or hung disk, a new transaction throws and sends nothing. One client per directory. (QuorateClient.java)
-- J7 Network time ignores the device's clock and is constant in an execution. (Transaction.java)
-- J8 An ID created with keys needs only their shards. The client changes socket after 4 s of silence. (QuorateClient.java)
-- J9 `pause` stops all traffic and disk access until `resume`; `close` frees port and directory; after `drain`, stopping costs no redundancy. (QuorateNode.java)
-- J10 The jars survive R8 and clash with no Protobuf, Guava or Bouncy Castle. `TestCluster` runs real nodes. (docs/java-api.md)
-- J11 The demo has one winner of a race, and a phone killed twice learns each outcome. (examples/lisbet-commons/README.md)
-- J12 `connect` waits for no node; `createTransactionId` waits at most 3 s; `createTransactionIdAsync` does not block. (QuorateClient.java)
-- J13 A client with a state directory remembers peers beyond its invite. (docs/operations.md)
-- J14 Calls, `close` and `pause` end within 5 s of their timeout, whatever the disk does. Text with an unpaired surrogate throws. (CHANGELOG.md)
-
-## Command line
-
-- C1 Exit codes: 0 success; 1 error, unwritable output or unavailable read; 2 bad input, with no lock; 3 refused; 4 unknown or expired; 5 only nodes of another wire version answered. (docs/command-line.md)
-- C2 Results go to stdout, logs to stderr; `--json` is one line; absent is null; non-UTF-8 is `value_base64`. (docs/command-line.md)
-- C3 `txn` takes a BOM; unknown fields, duplicate keys, fractions and trailing content are errors naming line and field. It needs 1+ records, one write per key. (docs/command-line.md)
-- C4 `node` never creates a network; on SIGINT or SIGTERM it hands off for up to 5 s and exits 0. An interrupted `init` can be rerun. (docs/command-line.md)
-- C5 `cluster` prints `ready` at target, reopens DIR, grows or shrinks to N, and its nodes exit if it is killed. (docs/command-line.md)
-- C6 `--bandwidth-limit` caps copies and large values; `watch` reports disconnections on stderr. (docs/command-line.md)
-- C7 The tutorial works as printed; a release needs only Java 17. (docs/getting-started.md)
-- C8 `check` exits 0, 1 on a violation, 2 on a bad file, naming the line. (docs/history-format.md)
-- C9 `time` is the median of the nodes' clocks; `locate` gives shard, epoch and owners; `invite` changes the bootstrap addresses. (docs/command-line.md)
-- C10 `--map-port` maps the port by UPnP, NAT-PMP or PCP in 10 to 60 s. (docs/operations.md)
-
-## HTTP gateway, TypeScript and status page
-
-- H1 A retry may go to any gateway. Answers match the served openapi.json. `timeout_ms` is 1 to 60,000. (docs/http-api.md)
-- H2 200 committed, 409 conflict or aborted, 422 guard, 503 unavailable, 504 unknown, 410 expired, 400 `id_reused`; other failures are `{error, message}`. (docs/http-api.md)
-- H3 A watch stream stays open in outages, has a comment every 2 s, reports states with `states=true`, and frees its slot within 4 s. (docs/http-api.md)
-- H4 Limits: 256 requests, 10,000 watches within half of the heap (429), 8 MiB body (413), 128 KiB headers (414, 431), 30 s slow caller (408). 512 MiB suffices. (docs/http-api.md)
-- H5 On SIGTERM, new requests get 503, those in flight are answered, and watches close. (docs/http-api.md)
-- H6 TypeScript applies the retry rules and reruns on conflict; an unawaited read or nested transaction rejects and commits nothing. (docs/http-api.md)
-- H7 TypeScript: `value` throws on non-UTF-8, `bytes` works, versions from 2^53 are bigints, and a lost gateway is `disconnected`. (docs/http-api.md)
-- H8 The page works offline, asks for the token, dims after 2 s, keeps departed peers a day, and calls a handoff an outage only after 10 s. Lookups never abort. (docs/monitoring.md)
-- H9 TypeScript copies its arguments, and sends long key lists with `POST`. (CHANGELOG.md, docs/http-api.md)
-- H10 The gateway works behind nginx with the supplied configuration. If its heap is exhausted, it says so and exits. (docs/http-api.md)
-- H11 A `/v1` client works with every later release. A listed origin may call with an invite, and gets 401 without one. (docs/http-api.md)
-- H12 `FallbackClient` uses HTTP after 3 s without a compatible node, and a change of transport never applies an ID twice. (docs/java-api.md)
-- H13 With `function=true`, a stale `expect` gets 412 and the ID stays open. A repeat with the same `call_tag` has `by_earlier_call` false. No commit starts after `deadline_ms`. (docs/http-api.md)
-- H14 A busy key does not starve a function through a gateway, which holds the read locks of up to 64 functions. (docs/http-api.md)
-- H15 After a restore or an adoption, an earlier invite gets 401 `generation_changed`, and `GET /v1/invite` converts it; an ended one stays ended. (docs/http-api.md)
-
-## Export and import
-
-- X1 An export is one snapshot while commits and handoffs go on; import reproduces keys, values, versions and deletions. (docs/import-export.md)
-- X2 FILE is owner-only, and replaced only if it is an export and the new one is complete. Stdout is written at the end. (docs/import-export.md)
-- X3 Export restarts up to 4 times, and exits 1 without a quorum; `--allow-partial` lists `missing_shards` and exits 0. (docs/import-export.md)
-- X4 `--prefix` omits deletions; `--since` gives all changes, and refuses a base from a fork, an earlier release, or from before an adoption or revival; a chain restores with `--overwrite-older`. (docs/import-export.md)
-- X5 An export's extra disk is freed at its end, or 90 s after its client vanishes. (docs/import-export.md)
-- X6 Import writes nothing after an invalid line, a lone header or trailer, or a wrong count. BOM, CRLF and empty lines pass. (docs/import-export.md)
-- X7 Import writes only never-written keys, unless `--overwrite-older` or `--overwrite`; versions never fall; skipped and repeated keys are named. (docs/import-export.md)
-- X8 An interrupted import says how far it came, and a rerun finishes. (docs/import-export.md)
-- X9 An import of versions expires every older ID with no outcome, the network's own too, and every such ID from a UUID library. It is refused if its records may be from elsewhere and a foreign ID has an outcome. (docs/guarantees.md, docs/import-export.md)
-- X10 Of lines with one key the last applies, unless its version is lower. `key_base64` is accepted. Java import and export use bounded memory. (docs/import-export.md)
-
-## Leave, recover, restore
-
-- L1 `leave` retires a running or stopped node without loss, deletes its store, keeps `set-aside/`, waits for an eligible node, and refuses the last node. A timeout exits 1 and can be rerun. (docs/recovery.md)
-- L2 If every store is a copy, no shard serves, and logs and `status` say so. Adopting copies of stopped nodes loses nothing. (docs/recovery.md)
-- L3 An adopted network has its own generation and cannot reach the original; outboxes stay valid, and an earlier ID has its stored outcome or is expired. A copy stays out of the network while its original answers. (docs/recovery.md)
-- L4 Revival waits 15 s, refuses a shard with a quorum or a returned owner, merges all copies but a fork's, can be interrupted, settles the transactions in flight before it opens, lets no version fall or repeat, and lists possibly half-applied transactions (up to 200,000). Two unrelated revivals stop until `--keep` chooses one. (docs/recovery.md)
-- L5 A `--create-empty` shard stays closed until a full import or `--open`. Lost owners that return set their records aside and rejoin. (docs/recovery.md)
-- L6 Without a terminal or `--yes`, `recover` changes nothing and exits 1. (docs/recovery.md)
-- L7 One node with a lost or restored directory just starts, and loses no data. (docs/recovery.md)
-- L8 `init --restore` starts a new generation with the export's revocations, and refuses a foreign, truncated or partial export. Calls are `unavailable` until the import ends, and every earlier ID is expired. (docs/recovery.md)
-- L9 After a revival, every version in the shard is above a floor, expected version 0 still passes for an absent key, and earlier IDs without an outcome are expired. (docs/recovery.md)
-- L10 After `recover --keep-invites` and a revival, clients keep running with their invites. (docs/recovery.md)
-
-## Upgrade and compatibility
-
-- U1 0.3.0 starts on directories of 0.1.0 and 0.2.0; invites, outcomes and outboxes stay valid, and earlier exports import. (docs/operations.md, docs/import-export.md)
-- U2 An interrupted migration starts over. An unknown store, invite or export version is refused, naming both versions. (docs/storage.md)
-- U3 Differing wire versions are named in both logs, the client's error and `status` (not with 0.1.0). (docs/operations.md)
-- U4 A rolling restart that waits for `at_target` between nodes is supported within one wire version. (docs/operations.md)
-
-## Security
-
-- A1 Outsiders can neither read nor forge traffic; a wrong invite gets no answer. (README.md, docs/command-line.md)
-- A2 Datagrams are at most 1,200 bytes; an unvalidated address gets at most 3 times what it sent. (docs/transport.md)
-- A3 Off loopback, a gateway needs a token of 16 to 1,024 characters; only health checks and static files are open. (docs/http-api.md)
-- A4 Cross-site requests get 403; unlisted `Host` names and non-JSON transactions are refused. (docs/http-api.md)
-- A5 Private keys, invites and tokens are never logged; key and invite files are owner-only; no input forges a log record. (docs/monitoring.md)
-- A6 Only the `control` secret retires a node. (docs/recovery.md)
-
-## Limits and bad input
-
-- Z1 Keys 1 to 512 bytes, values 256 KiB, 64 records per call, 1 MiB of writes per transaction; more is refused before any lock. (docs/limits-and-trust.md)
-- Z2 A client has at most 20,000 watches; Java input past a limit throws `IllegalArgumentException`. (docs/limits-and-trust.md, QuorateClient.java)
-- Z3 JSON input is at most 8 MiB, durations `36500d`, imported versions 2^62 + 2^61 + 1. (docs/command-line.md, docs/import-export.md)
-- Z4 No faulty minority hangs a large value's transfer. (CHANGELOG.md)
-- Z5 An invite has a checksum, up to 64 addresses and 32,768 characters; whitespace and BOMs are ignored. (docs/transport.md)
-
-## Status and monitoring
-
-- M1 `status` exits 1 and names each shard without a quorum, and says why a node is unreachable. (docs/command-line.md)
-- M2 `available` is false if a majority's disks are full or stalled; `at_target` if any owner's is, or lacks the old outcomes. (docs/command-line.md)
-- M3 `/health/ready`: a gateway heard a node within 3 s; a node is eligible and not joining; else 503 with a reason. (docs/monitoring.md)
-- M4 `/metrics` has the listed Prometheus metrics; a node serves HTTP only with `--metrics-listen`, and shows no key or value. (docs/monitoring.md)
-- M5 `--log-format json` writes one object a line. (docs/monitoring.md)
-- M6 `/v1/status` is cached for 1 s, and takes 3 s if a node is silent. (docs/http-api.md, docs/monitoring.md)
-
-## Credentials
-
-- D1 A full or member's invite works wherever a client takes an invite. A node's invite runs nodes, `status`, `locate`, `leave` and `recover`; its calls on records are forbidden. (docs/credentials.md)
-- D2 Issuing contacts no node and stores nothing. A subject has up to 256 bytes, and with its permissions up to 1,024. Members and nodes share one set of subjects. (docs/credentials.md)
-- D3 `revoke` ends every credential issued to the subject so far; a later one is valid. It returns once a quorum's worth of nodes has stored it; every reachable node follows within 60 s. A node that was offline fetches what it lacks. (docs/credentials.md)
-- D4 One full invite can revoke 250,000 subjects, at about 110 bytes each on every node. (docs/credentials.md)
-- D5 With an expired or revoked credential, Java calls throw `CredentialException` with the reason, and a watch ends and calls its failure listener; a command prints the reason and exits 1; a gateway answers 401 `unauthorized`; a node loses its shards and stops with the reason, and restarts with a new invite. (docs/credentials.md)
-- D6 If a transaction had started, that error names its ID (exit 4, `"outcome": "unknown"`). A new credential of the same subject, or the full invite, resolves it. (docs/credentials.md)
-- D7 Expiry follows network time; a node with no agreement on it ignores members. Nodes refuse a member's credential dated over a minute ahead. One dated after its revocation survives it. (docs/credentials.md)
-- D8 During a replacement of the full invite the network keeps serving, and keeps its records, outcomes and outboxes. Old members' invites work until step 4. (docs/credentials.md)
-- D9 `finish-replacement` ends the old full invite and every credential from it, for good. It refuses while it finds a node on the old secret, unless `--force`; such a node stops. It may precede step 3. (docs/credentials.md)
-- D10 The new secret never crosses the network; a node ignores `--invite old` once it has run with the new one. `status --json` has each node's `subject` and `secret_number`. (docs/credentials.md)
-- D11 A node's invite cannot issue or revoke credentials, learn the full invite, or pass as a member. Revocation cuts it off from other nodes. (docs/limits-and-trust.md)
-- D12 A gateway serves `Authorization: Bearer INVITE` with that invite's rights and no token. A missing right, status and metrics get 403. An expired, revoked or forged invite gets 401, and ends a watch with `event: error`. Other callers get the gateway's own access, which may be a member's. (docs/http-api.md)
-- D13 A gateway keeps 256 idle callers' clients (one socket each), and closes the least recently used. Without a token it answers 401 to a bearer value that is no invite. TypeScript takes `invite`. (docs/http-api.md, CHANGELOG.md)
-- D14 After an adoption or a restore, credentials stay valid once their invites are converted. An export has every revocation made 60 s before it, and an import into that network applies them; `recover` says from what time to repeat the others. (docs/recovery.md)
-
-## Members' rights and delegation
-
-- G1 Snapshots, watches, reads and expected versions need `read`; `put` and `delete` need `write`, which allows every `add` and `append`; `append` needs `append`. (docs/guarantees.md)
-- G2 A negative `add` needs `debit`, and the number stays at 0 or above. A positive `add` needs `credit`, and debits of at least the same sum under that permission's prefix. A maximum, a minimum that is not between 0 and the delta, or an `add` above 2^62 needs `read` too. (docs/guarantees.md)
-- G3 A transaction beyond these is refused as `forbidden` (not retryable; 403) with the key and the right, and changes nothing. Other calls throw `ForbiddenException` (exit 3), as do export, import and `status`. (docs/guarantees.md, docs/command-line.md, docs/http-api.md)
-- G4 A transaction may read a key that it cannot write; its commit raises that version and keeps the value. A node holds the lock, for at most 12 s. (docs/guarantees.md)
-- G5 A member commits and resolves only IDs (UUIDv8) created with a credential of its subject. It can read, but not abort, the recorded outcome of a full invite's ID. After an import it gets expired for any other member's ID. An administrator resolves every ID, and commits no member's. (docs/guarantees.md)
-- G6 Whatever a member sends, the promises hold for every key on which it lacks `read` or `write`, and no other transaction is split, lost or repeated there. On other keys it can hold a lock for about 40 s at a time. (docs/guarantees.md)
-- G7 A delegated transaction commits once: a changed version reruns the function, a silent delegate is replaced, the receipt lets only one commit, and a duplicate never overturns a refusal. (docs/protocol/members.md)
-- G8 Limits for each subject on each node: locks 3 MiB and 1,024 attempts (`unavailable`); lock age 20 s; 4,096 attempts without outcome; delegations 2 MiB (32 KiB each plus request and records), 12 s for each step; a delegate's locks last 5 s while the function runs, one at a time on a key that the member may not overwrite; uploads 4 MiB in 2 s; 512 held reads, 2,048 watched keys (then polling); 16 barriers. (docs/protocol/members.md)
-
-## Owned records
-
-- O1 With `own`, a member puts or deletes only a record that is absent, names it, or has expired in network time, whatever its client sends. Others are refused as `owned_by_other`, and a value that does not name it as `invalid_owner_line`. (docs/credentials.md)
-- O2 `own` needs `read`, and permits no `add` or `append`. An expired hold stays readable. (docs/credentials.md)
+- R1 Snapshots, watches and exports are strictly serializable. (guarantees.md)
+- R2 Each execution reads one snapshot, even if discarded, plus its own writes. (Transaction.java)
+- R3 A watch gives the current state, then no lower and at least one higher version, except when it returns from a fork. (RecordClient.java)
+- R4 A watch never falls below what its client has read or committed. (guarantees.md)
+- R5 `DISCONNECTED` comes in about 25 s, or 45 s if an owner answers. Missed changes precede `CONNECTED`. (java-api.md)
+- R6 Past 32,768 subscriptions, a watch polls and lags at most 20 s. (java-api.md)
+- R7 Listener calls never overlap, and may throw or close the watch. (Watch.java, java-api.md)
+- R8 An idle watch of one key over UDP transfers under 2 MB a day. (guarantees.md)
+- R9 The reads behind a decline, an exception or a refusal for a guard, version or right are strictly serializable. (guarantees.md)
 
 ## Listing
 
-- P1 A page shows each transaction wholly or not at all, and has every commit acknowledged before the call. Of two unrelated commits during the call, it may have only the later one. (docs/listing.md, docs/guarantees.md)
-- P2 A key that exists throughout a listing appears exactly once, any other at most once, in hash order and without deleted ones. A page may be empty although more follow. (docs/listing.md)
-- P3 A cursor does not expire. A member needs `read` on the whole partition. A bad partition, limit (1 to 1,000) or cursor is bad input, as is a listing in an upgraded network. (docs/listing.md)
+- P1 A page has whole transactions, and every commit acknowledged before the call. (listing.md)
+- P2 A key that exists throughout appears exactly once, others at most once, in hash order. (listing.md)
+- P3 A page has at most `limit` (1 to 1,000) live records, and ends after 192 KiB. Cursors never expire. (listing.md)
+- P4 Bad arguments give exit 2 or 400. Without `read` on the whole partition, it is exit 3 or 403. (listing.md)
 
 ## Change feed
 
-- E1 Each commit's keys are reported at least once, in no order, and a snapshot that follows the report includes the commit. A deleted key is reported by its hash. (docs/changes.md)
-- E2 A cursor does not expire, survives restarts, handoffs and splits, and works with every client and gateway of its network. A damaged or foreign one is bad input. (docs/changes.md)
-- E3 A shard without a quorum is reported and keeps its part of the cursor; the others advance. A poll takes no lock, and needs the full invite. (docs/changes.md)
-- E4 After a revival, or for a fork's cursor, `reset` precedes all keys of the shard. (docs/changes.md)
-- E5 `--cursor-file` is replaced atomically after each page is flushed. (docs/changes.md)
+- E1 Each commit's keys are reported at least once, and a later snapshot has the commit. (changes.md)
+- E2 No cursor gives every key. A cursor never expires, survives restarts, handoffs and splits, and works on every client. (changes.md)
+- E3 A lost shard keeps its place and delays its page at most 8 s (13 s with no route); others advance. (changes.md)
+- E4 A poll takes no lock and pauses no commit. (changes.md)
+- E5 A deletion is a `key_hash` with the digest of the key's writes. A revival or fork gives `reset`, then all keys that the shard still has. (changes.md)
+- E6 The cursor file is replaced atomically after each flushed page. (changes.md)
+- E7 A damaged or foreign cursor, or a wider prefix, gives exit 2 or 400. A lesser invite gives exit 3 or 403. (changes.md)
 
-## Several nodes in one process
+## Faults
 
-- K1 No two nodes of one `node --nodes N` (up to 16) own the same shard. Each gets 1/N of the disk and bandwidth limits. (docs/operations.md)
-- K2 A start that would leave out a sibling is refused. `leave` and `recover --data-directory` include the siblings. (docs/operations.md)
+- F1 With 3, 5 or 7 machines, 1, 2 or 3 may be lost at once. (operations.md)
+- F2 Commits continue with a minority killed, paused, cut off, full, wiped, old, corrupt or duplicated, and with bad datagrams. (guarantees.md)
+- F3 Without a majority, new transactions are `unavailable` and reads fail; other shards serve. (recovery.md, guarantees.md)
+- F4 Commits resume within 30 s of any fault's end, with no operator, in a 256 MiB heap. (guarantees.md)
+- F5 Owners settle a killed or frozen client's attempt. (guarantees.md)
+- F6 Under overload, a wait over 5 s or a quarter of the timeout is `unavailable`. One flooder stops nobody. (guarantees.md)
+- F7 A failed owner of 7 is replaced in about 11 s. One cut link replaces nobody. (protocol/ownership.md)
+- F8 A restarted majority resumes after 3.5 s, or 10.5 s if small with a silent owner. One owner of seven that is back within 9 s causes no copy. (protocol/timeouts.md, guarantees.md)
+- F9 A new network needs 3 nodes, unless `--single-node`. Nodes may own shards after 30 s. (operations.md)
+- F10 A node keeps its identity at a new address. IPv4, IPv6 and NAT64 clients work. (operations.md)
+- F11 In a partition, a shard serves only clients that reach its majority. (guarantees.md)
+- F12 Newcomers or one household get no majority if other peers exist. (protocol/ownership.md)
+- F13 Wrong clocks affect progress only. (guarantees.md)
+- F14 `--nodes N` runs up to 16 siblings. No two own one shard, and they count once for clocks and revocations. (operations.md, guarantees.md)
+- F15 Rolling back a minority gives no wrong answer while the rest is reachable. (guarantees.md)
+- V7 A short outage moves no old outcome. (protocol/ownership.md)
+- V5 If a client vanishes while its ID's shard has no quorum, its reads block at most 10 s. (guarantees.md)
 
-## Other promises
+## Storage
 
-- V1 `declareWrites` changes no result; a function with one `getAll` and declared writes commits in two round trips. (docs/java-api.md)
-- V2 Several `add`s or `append`s to one key in a function stay one guarded update, and need no read. (CHANGELOG.md)
-- V3 Overlapping guarded updates usually commit in one round, even if their client vanishes after its proposal. Readers write no records. (CHANGELOG.md)
-- V5 A transaction that begins after its ID's shard has lost its quorum blocks a record of another shard for at most 10 s, with the stated exceptions. (docs/guarantees.md)
-- V6 If a coordinator releases an attempt that no decision quorum answered, the lock holders report the ID 7 s later. (docs/protocol/attempt-recovery.md)
-- V7 A short outage, even of a third of the nodes, copies no old outcomes. Returning nodes get their own shards back, and others only 5 eligibility delays after the last repair. (CHANGELOG.md)
-- V8 `export` and `exportRecords` start over by themselves; a Java consumer gets the records at the end, or streamed with `onRestart`. (docs/import-export.md)
-- V11 `connect` learns the network time and a small shard map in the background. (CHANGELOG.md)
-- V12 Owners ignore a member's timestamp that is beyond their bound and over 30 s ahead of network time. (docs/protocol/retention.md)
-- V13 A contended version-checked record commits about twice a second at wide-area delays. (docs/java-api.md)
+- S1 A kill or power loss keeps all acknowledged writes. A full disk acknowledges nothing, needs no restart, and permits two starts. (storage.md)
+- S2 Damaged or deleted store files cause no wrong answer, also while the node runs, and co-owners repair them. (guarantees.md, storage.md)
+- S3 A deleted value leaves an owner's files about 10 s after it applies the commit, and those of every reachable owner within a minute. (storage.md)
+- S4 Over `--disk-limit`, a node refuses new data, accepts deletions and hands off. (storage.md)
+- S5 A node refuses a locked or retired directory, and another network's invite. (storage.md)
+- S6 A copied, restored or suspect store rejoins or waits; at a new address, a copy waits for `recover`. `mv` is no copy. (storage.md)
+- S7 Every start verifies all pages. An internal error restarts the node in 0.1 to 10 s. (storage.md)
+- S8 Records that the owners may lack go to `set-aside/`, in import format. (storage.md)
+
+## Members and security
+
+- A1 Outsiders can neither read nor forge traffic. (README)
+- A2 Datagrams have at most 1,200 bytes. An unvalidated address gets at most 3 times its bytes. (transport.md)
+- A3 Off loopback, a gateway needs a token of 16 to 1,024 characters. (http-api.md)
+- A4 Unlisted origins get 403. Unlisted hosts and non-JSON transactions are refused. (http-api.md)
+- A5 Secrets are never logged, their files are owner-only, and no input forges a log record. (monitoring.md)
+- A6 Only the `control` secret retires a running node. (recovery.md)
+- D2 Issuing contacts no node. A subject has up to 256 bytes, or 1,024 with permissions. (credentials.md)
+- D3 `revoke` ends a subject's earlier credentials on every reachable node in 60 s. A node that was offline first catches up. (credentials.md)
+- D4 One full invite can revoke 250,000 subjects. (credentials.md)
+- D5 An ended credential gives `CredentialException`, exit 1 or 401, and stops a node. (credentials.md)
+- D6 That error names a started ID, which a new credential of the subject resolves. (credentials.md)
+- D7 Expiry follows network time. A member's credential over a minute ahead is refused. (credentials.md)
+- D8 The network keeps serving while its full invite is replaced. (credentials.md)
+- D9 `finish-replacement` ends the old invite and its credentials for good. (credentials.md)
+- D10 The new secret never crosses the network. (credentials.md)
+- D11 A node's invite cannot issue, revoke or pass as a member. Record calls get exit 3 or 403. (limits-and-trust.md, credentials.md)
+- D12 A gateway serves a bearer invite with its rights; a forged one gets 401. (http-api.md)
+- D13 A gateway keeps 256 idle callers' clients, and still aborts the unknown IDs of those that it closes. (http-api.md)
+- D14 An export has all revocations older than 60 s. Converted credentials survive a restore. (import-export.md, recovery.md)
+- G1 Reads need `read`, puts and deletes `write`, and appends `append`. (guarantees.md)
+- G2 A `debit` stays at 0 or above. A `credit` needs debits of at least its sum. (guarantees.md)
+- G3 Anything more is `forbidden`, names the key and right, and changes nothing. (guarantees.md)
+- G4 A read-only key keeps its value, and is locked at most 12 s. (guarantees.md)
+- G5 A member commits and resolves only its subject's IDs. (guarantees.md)
+- G6 Whatever a member sends, B1 to B5 hold on keys where it lacks `read` or `write`. (guarantees.md)
+- G7 A delegated transaction commits once, even if the delegate fails. (protocol/members.md)
+- G8 Per subject and node: 3 MiB of locks, 1,024 attempts, 20 s per lock, 2,048 watched keys. (protocol/members.md)
+- G9 `own` never changes another's unexpired value, and new values must name the member. Holds expire in network time. (credentials.md, guarantees.md)
+- V12 Owners ignore a member's timestamp beyond their bound and 30 s ahead. (protocol/retention.md)
+
+## Java client
+
+- J1 The client is thread-safe. Calls return within the timeout, 20 s by default. (RecordClient.java)
+- J2 `close` is idempotent; calls in flight end `Unknown`, and later ones throw. (RecordClient.java)
+- J3 Past 256 async calls, futures fail, having sent nothing. (RecordClient.java)
+- J4 Conflicts rerun the function. A nested transaction on a read key throws; one on another thread gets the function refused. (java-api.md)
+- J5 The outbox stores each ID before use, and reports it after a restart. (RecordClient.java)
+- J6 With 4,096 stored IDs or a hung disk, a transaction throws and sends nothing. (RecordClient.java)
+- J7 Network time ignores the device's clock. (Transaction.java)
+- J8 An ID created with keys needs only their shards. (RecordClient.java)
+- J9 `pause` stops all traffic and disk access; `close` frees port and directory. (QuorateNode.java)
+- J10 The jars survive R8 and clash with no Protobuf, Guava or Bouncy Castle. (java-api.md)
+- J11 In the demo, one rival wins and a killed phone learns each outcome. (examples/lisbet-commons/README.md)
+- J12 `connect` waits for no node, and `createTransactionId` at most 3 s. (QuorateClient.java, RecordClient.java)
+- J13 A client with a state directory remembers other peers. (operations.md)
+- J14 Calls, a client's `close` and a node's `pause` end within 5 s of their timeout, whatever the disk does. Text with an unpaired surrogate throws. (guarantees.md, CHANGELOG)
+- V11 `connect` learns the time and a small shard map in the background. (QuorateClient.java)
+- H12 `FallbackClient` moves to HTTP after 3 s (8 s if large datagrams drop), and never applies an ID twice. (java-api.md)
+- J15 `QuorateHttpClient` tries the next gateway after 5 s. All three clients share outboxes. (java-api.md)
+
+## HTTP
+
+- H1 A retry may go to any gateway. Answers match openapi.json. (http-api.md)
+- H2 Results are 200, 409, 403, 422 guard, 503, 504 unknown and 410 expired. (http-api.md)
+- H3 A watch stays open in outages, has a comment every 2 s, and frees its slot in 4 s. (http-api.md)
+- H4 Limits are 256 requests, 10,000 watches in half the heap (429), 8 MiB (413) and 30 s (408). (http-api.md)
+- H5 On SIGTERM, new requests get 503 and those in flight are answered. (http-api.md)
+- H8 The status page works offline, dims after 2 s, and never aborts an ID. (monitoring.md)
+- H10 The gateway works behind nginx, and exits if its heap is exhausted. (http-api.md)
+- H11 A `/v1` client works with every later release, except for a browser's `POST /v1/transactions` and an old ID without a deadline. A listed origin needs an invite. (http-api.md)
+- H13 After `deadline_ms`, the answer is 408 and no commit starts. Without it, an ID that is over 25 s old is only resolved. (http-api.md)
+- H14 With `function=true`, a stale `expect` gets 412 and the ID stays open. A repeat with one `call_tag` has `by_earlier_call` false. (http-api.md)
+- M3 `/health/ready` needs a node's answer within 3 s, or an eligible node that is not joining. (monitoring.md)
+- M4 `/metrics` has the listed metrics, and a node's shows no key or value. (monitoring.md)
+- M5 `--log-format json` writes one object a line. (monitoring.md)
+- M6 `/v1/status` is cached for 1 s. (http-api.md)
+- M7 A call's five timing phases add up to the total within 5 ms. (monitoring.md)
+
+## TypeScript
+
+- H6 It retries and reruns safely. An unawaited read or nested transaction commits nothing. (http-api.md)
+- H7 `value` throws on non-UTF-8, and versions from 2^53 are bigints. (http-api.md)
+- H9 It copies its arguments, sends long key lists by `POST`, and moves to the next gateway after a failure. (guarantees.md, http-api.md)
+
+## Command line
+
+- C1 Exit codes are 0, 1 error, 2 bad input, 3 refused, 4 unknown or expired, and 5 wire version. (command-line.md)
+- C2 Results go to stdout and logs to stderr. `--json` is one line. (command-line.md)
+- C3 `txn` rejects unknown fields, duplicates and fractions, naming line and field. (command-line.md)
+- C4 On a signal, `node` hands off for up to 5 s and exits 0. `init` can be rerun. (command-line.md)
+- C5 `cluster` prints `ready` at target, reopens and resizes, and its nodes die with it. (command-line.md)
+- C6 `--bandwidth-limit` caps shard copies and large values. (command-line.md)
+- C7 The tutorial works as printed, and a release needs only Java 17. (getting-started.md)
+- C8 `check` exits 1 on a violation and 2 on a bad file. (history-format.md)
+- C9 `time` is the median of the nodes' clocks. (command-line.md)
+- C10 `--map-port` finds the router in 10 to 60 s. (operations.md)
+- C11 `--gateway` needs HTTPS off loopback. (command-line.md)
+- M1 `status` names each shard without a quorum and exits 1. It lists waits and conflicts. (command-line.md)
+- M2 `available` is false if a majority's disks are full or stalled. (command-line.md)
+
+## Import and export
+
+- X1 An export is one snapshot. Import reproduces keys, values, versions and deletions. (import-export.md)
+- X2 FILE is owner-only, and only a complete export replaces an earlier export. (import-export.md)
+- X3 Export restarts up to 4 times, and exits 1 without a quorum unless `--allow-partial`. (import-export.md)
+- X4 `--since` gives all changes, and refuses a base from a fork or before a recovery. (import-export.md)
+- X5 An export's disk space is freed 90 s after its client vanishes. (import-export.md)
+- X6 An invalid line, a lone header or a wrong count writes nothing. (import-export.md)
+- X7 Import writes only new keys unless told to overwrite. Versions never fall. (import-export.md)
+- X8 An interrupted import finishes on a rerun. (import-export.md)
+- X9 An import of versions expires older and foreign IDs. One from elsewhere is refused if a foreign ID has an outcome. (guarantees.md)
+- X10 Of lines with one key the last applies, unless its version is lower. (import-export.md)
+- V8 Java gets an export at its end, or streamed with `onRestart`. (import-export.md)
+
+## Recovery
+
+- L1 `leave` loses nothing, keeps `set-aside/`, and refuses the last node. (recovery.md)
+- L2 Copied stores do not serve until adopted. Copies of stopped nodes lose nothing. If an adoption finds a half-applied commit, its shards stay closed. (recovery.md)
+- L3 An adopted network cannot reach the original. An earlier ID keeps its outcome or expires. (recovery.md)
+- L4 A revival refuses a shard with a quorum, raises all versions, lists up to 200,000 doubtful transactions, and leaves no ID committed without a write. (recovery.md)
+- L5 A `--create-empty` shard stays closed until a full import or `--open`. (recovery.md)
+- L6 Without a terminal or `--yes`, `recover` changes nothing and exits 1. (recovery.md)
+- L7 One lost or restored directory loses no data. (recovery.md)
+- L8 `init --restore` refuses a foreign or partial export, stays closed until the import, and expires all earlier IDs. (recovery.md)
+- L9 After a restore, gateways answer `generation_changed` and convert the invite. (recovery.md)
+- L10 Conflicting histories both stop until `--keep`; the other is set aside. (recovery.md)
+- L11 With `--keep-invites` and a revival, clients keep running. (recovery.md)
+
+## Upgrades
+
+- U1 Stores, invites, outcomes, exports and outboxes of every earlier release stay valid. (operations.md, CHANGELOG)
+- U2 An unknown store, invite or export version is refused, naming both versions. (storage.md)
+- U3 Differing wire versions are named in both logs and in `status`. (operations.md)
+- U4 Rolling restarts work if each waits for `at_target`. (operations.md)
+- U5 An upgraded network gains listing by a restore, and no version falls. (listing.md)
+
+## Limits
+
+- Z1 Keys have 1 to 512 bytes, values 256 KiB, and transactions 64 records and 1 MiB. More is refused before its lock. Checked appends rewrite up to 12 MiB. (limits-and-trust.md)
+- Z2 A client has at most 20,000 watches. (limits-and-trust.md)
+- Z3 JSON input is at most 8 MiB, and durations `36500d`. (command-line.md)
+- Z4 No piece of a large value depends on a minority. (protocol/transactions.md)
+- Z5 An invite has a checksum and up to 64 addresses. (transport.md)
 
 ## Where the documents promise less than the requirements
 
-- N1 (B9) Nodes and administrators are trusted; one dishonest node can break every promise, and can deceive a client even after its revocation. No encryption at rest, TLS or forward secrecy. (docs/limits-and-trust.md, docs/transport.md, docs/http-api.md)
-- N2 (B9) Phones and NATed peers are only clients. No real phone or public Internet was tested. (README.md)
-- N3 (B9, B10) A build before the correctness fixes ran 400 nodes, 2,000,000 records and 1,200/s. This version has not run on 1,000 nodes. A year of 40,000 nodes is estimated to lose 1.5 to 6 quorums. (docs/performance.md)
-- N4 (B1) Owners are the current epoch's, not the closest now. A minority counts until repair ends, and newcomers in a handoff count. (docs/guarantees.md)
-- N5 (B1) Shards may shrink to 3 owners or, by `leave`, 1. Syncs are trusted. (docs/protocol/ownership.md, docs/guarantees.md)
-- N6 (B1 to B3, B5, F2) Some rollbacks and clones go undetected. A cut-off restored majority serves a fork, whose commits are set aside, and a transaction that reaches it can commit in part. (docs/guarantees.md)
-- N7 (B1 to B5) No promise holds across `recover`. (docs/recovery.md)
-- N8 (B2) Imports are not atomic; a partial export can have part of a transaction. (docs/import-export.md)
-- N9 (B3) Blind writes, guarded updates and reads outside the transaction are not version-checked. (docs/java-api.md)
-- N10 (B4) The 30 s run from the coordinator's last message, while quorums are reachable. An ID with no receipt lock at a quorum and no surviving lock may have no outcome until resolved. (docs/guarantees.md)
-- N11 (B4, F4) After regional faults on 400 nodes, 13 of 311,270 IDs settled late. (docs/performance.md)
-- N12 (B6, T6) 100 guarded bookings/s on one record have not passed on real nodes since the correctness fixes. (docs/performance.md)
-- N13 (B4, X9) Expired is a third outcome. Where a revival has lost the outcome of an ID that is dated after it, a retry can apply again. (docs/guarantees.md, README.md)
-- N14 (B5) Without a quorum, portable IDs (`--id`, the gateway's) give unknown. (docs/guarantees.md)
-- N16 (B6) Snapshots with a busy key may time out. (docs/java-api.md)
-- N17 (B9) After a step to 20 times the capacity, little commits for about 12 s. (README.md)
-- N18 (R1) Concurrent `add`s may get versions out of real-time order. (docs/guarantees.md)
-- N19 (F4) After 2,048 restarts of its majority, a shard keeps its owners until an adoption. (docs/limits-and-trust.md)
-- N20 (S3) Stopped nodes, former owners and `set-aside/` keep values; key hashes stay for ever. (docs/storage.md, docs/limits-and-trust.md)
-- N21 (Z1) A function's reads take locks before its writes can be checked. (docs/protocol/transactions.md)
-- N22 (C4) With six other healthy owners, a stopping node hands nothing off. (QuorateNode.java)
-- N23 (U1) Upgrading stops every node, one way. Mixed versions never ran. (docs/operations.md, docs/limits-and-trust.md)
-- N24 Windows was tested only under Wine. (docs/limits-and-trust.md)
-- N28 (G6) A member can break the promises on keys where it has both `read` and `write`, slow others down, delay an export, and infer a number that it may debit. (docs/limits-and-trust.md)
-- N29 (D3) An offline node accepts revoked credentials until it has fetched the revocations. A credential is dated by its issuer's clock. (docs/credentials.md)
-- N30 (D9) Until step 4 the thief has full access. (docs/credentials.md)
+- N1 (all) One dishonest node breaks every promise. (limits-and-trust.md)
+- N28 (all) A member can break them on keys where it has `read` and `write`. (guarantees.md)
+- N7 (all) None holds across `recover`. (guarantees.md)
+- N6 (all) Volume rollbacks, forks and clones can lose commits, apply part of one, commit two rivals or lower versions. (guarantees.md)
+- N4 (B1) Owners are the epoch's, not the closest now. Losses count until repair ends, and newcomers count. (guarantees.md)
+- N5 (B1) Shards may have 5, 3 or 1 owners. Syncs are trusted, and a value may still be in its lock. (guarantees.md)
+- N31 (B1) Another function under a function's committed ID is reported as committed and writes nothing. (README)
+- N8 (B2) Imports and partial exports can show part of a transaction. Pages are separate reads. (import-export.md, listing.md)
+- N32 (B2) An unawaited TypeScript callback can be left out of a commit. (README)
+- N9 (B3) Blind writes, guarded updates and reads outside a transaction are not version-checked. (java-api.md)
+- N10 (B4) The 30 s run from the last message, while quorums are reachable. If its client exits, an ID without locks may stay open until resolved. (guarantees.md)
+- N11 (B4) Slow quorums, regional faults and restarts in a handoff exceed 30 s. (README)
+- N13 (B4) Expired is a third outcome. A postdated ID can apply again after a revival. (README, guarantees.md)
+- N14 (B5) Without a quorum, a portable ID, a retry or a call in flight is unknown, not refused. (guarantees.md)
+- N33 (B5) Versions may fall after a restore, or a revival with wrong clocks. (recovery.md, README)
+- N3 (B9, B10) Phones are only clients. This version has not run on 400 nodes, a phone or the Internet. (limits-and-trust.md)
+- N16 (B6) Snapshots of busy keys can time out, and slow functions starve. (java-api.md, README)
+- N17 (B9) After a step to 5 times the capacity, little commits for a time. (README)
+
+## Promises that were weakened after release 0.2.0
+
+"Run" says whether a failing run preceded the change. A name in the last column is a known issue.
+
+| | Label | The earlier promise | Run | Today |
+|---|---|---|---|---|
+| W1 | V5 | Beside a lost shard, a transaction locks no record of another | In part | Blocked for up to 10 s, the price of one round. The later 11 s is fixed (`LostShardScenarioTest`, `QueuedOrphanScenarioTest`). `break-registers-exhausted` |
+| W2 | | A member delays the writers of a readable key by up to 4 s | No | About 5 s, with any right: the price of early delegation |
+| W3 | F6 | The collapse starts at 20 times the capacity | Yes | `overload-collapse` |
+| W4 | T8 | A member's function may take 3 s on a busy key | Yes | 1 s if it has only `read`: `slow-function-starves` |
+| W5 | F4 | Calls fail for at most 30 s after a partition | Yes | `healed-partition-hides-route` |
+| W6 | | The target for default clients is within 10%, on 10,000 nodes | Yes | The target is restored, and [missed](../docs/performance.md#simulated) |
+| W7 | H4 | 512 MiB is enough for a gateway's default limits | No | It is enough to run, and watches past half of the heap get 429 |
+| W8 | R2 | A discarded execution sees no two commits in another order | No | It may: the price of one round |
+| W9 | R4 | No result waits for a watch | No | Up to 5 s, so that the watch does not starve |
+| W10 | N6 | A slow voter exposes a rollback, and a container's hardware address a clone | Yes | The first holds again (`SlowOwnerResumptionScenarioTest`). Serial numbers replace the second: `cloned-volume` |
+| W11 | S6 | `chown -R` causes no outage | No | The store is suspect, because a restore can look the same |
+| W12 | L3 | IDs stay valid after an adoption | Yes | Those without an outcome expire. The earlier promise let a retry apply twice |
+| W13 | L4 | The later of two revivals wins, and a fork stops no healthy shard | In part | Both stop, because the winner lost commits. `independent-fork-stops-shard` |
+| W14 | L4 | A revival is safe to interrupt | Yes | It must be repeated. `failed-revival-returns`, `revival-half-applies` |
+| W15 | I2 | A reused ID is rejected after a revival too | No | Holds again (`RevivedOutcomeScenarioTest`) |
+| W16 | I7 | A backlog of orphans refuses no write | Yes | Holds again (`OrphanOverloadScenarioTest`). Late outcomes remain: `slow-quorum-inherits-orphans` |
+| W17 | F3 | Other shards serve beside a lost one, and after its return | Yes | `undelivered-commit-locks-healthy-records`, `returning-nodes-close-admission` |
+| W18 | H4, S4 | Reads end beside appends, watches stay within the heap, and deletions free a node | In part | The second holds again (`DatagramTransportTest`). `append-chain-stalls-reads`, `tombstones-exhaust-disk-limit` |
+| W19 | S1 | The documents did not say that a node cannot free space on a full disk | No | It still cannot, but it starts there (`StoreProcessTest`) |
+| W20 | D1 | A node's invite reads and writes records | No | Dropped by design |
+| W21 | X4 | `--keep-generation`, and `--since` with an export of any release | No | Dropped. `--keep-invites` and a revival replace the option |
+| W22 | R8, S3, J14, S2, F8, H9, V2, V3 | Eight sentences that a rewrite of the changelog dropped | No | [Restored](../docs/guarantees.md#smaller-promises), with their tests. J14 needed a [fix](bugs/pause-waits-for-hung-disk.md) |
+| W23 | V1, V13, H11 | Two round trips; about two commits a second on one record; no exception for `/v1` clients | Yes | The price of [conditional writes](conditional-writes.md#cost), and of two fixes for late and repeated commits |
