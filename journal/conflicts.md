@@ -8,16 +8,17 @@ moved the network's commits to `set-aside/` while clients went on with the other
 
 ## Options
 
-The weakenings are those of `model/Conflict.tla`.
+The weakenings are those of `model/Conflict.tla` at the time; it keeps the ones that set a chain aside.
 
 | Rule for two chains that resumed one epoch | Weakening | Result |
 |---|---|---|
 | The one with more owners wins | `LargerChainPrevails` | A restored minority stops the network |
 | They always conflict | `IgnorePrefix` | Two restored founders stop a network that has split: their fork overlaps every shard |
 | The shorter prefix yields, and equal prefixes always conflict | `EveryConflictStops` | Two restored founders stop a healthy shard of five owners. This was the first design |
-| As before, but an independent chain prevails over one that is not | None | Holds in 25,915 states with a split, and 2,739,159 with three epochs of each chain. Chosen |
+| As before, but an independent chain prevails over one that is not | `IndependentChainPrevails` | Held in 25,915 states with a split, and 2,739,159 with three epochs of each chain. Chosen at first |
+| Every pair of overlapping chains conflicts | None | Holds in 34,939 states with a split. Chosen, because the previous rule [let a fork win](bugs/larger-fork-replaces-chain.md) |
 
-A node that has run in both chains was rolled back or cloned, so it counts for neither. A configuration is *independent* if a majority of its owners has run
+The rule of independence, which has been removed, was this. A node that has run in both chains was rolled back or cloned, so it counts for neither. A configuration is *independent* if a majority of its owners has run
 only in its chain. The real chain is independent whenever restored and silent owners are a minority of it, so this rule never sets such a chain aside.
 
 - Comparing current owners is not enough (`ForgetFormerOwners`): the network replaces the restored nodes, and the fork then looks independent. Configurations list 32 participants.
@@ -41,7 +42,5 @@ directly seen revivals are listed. A revival of an earlier release keeps its epo
 
 ## What is left
 
-- A fork that has gained a majority of new nodes is independent too, and stops a healthy shard until an operator keeps one.
-- Prefixes [no longer count](prefix-chooses-no-chain.md). [One kind of fork still wins](bugs/larger-fork-replaces-chain.md).
-- A configuration of an earlier release lists no participants, so it prevails over nothing before its next handoff.
+- A fork [stops a healthy shard](bugs/independent-fork-stops-shard.md) until an operator keeps one of the two.
 - Not modelled: the split delay, reports of later epochs, full lists, three chains, and `--keep`.

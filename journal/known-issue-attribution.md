@@ -20,7 +20,7 @@ final routes continue from a resumption of that configuration.
   payment is wrong (`members_payment_forked`). If nothing else fails, the run is `fork-deletes-commits`, and no pass.
 - If the chosen chain locks such an ID later, its 30 s start no earlier than that.
 - A run in which no shard serves after the faults is [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md) if two chains
-  have stopped each other, unless the older one alone is independent. `ConflictObserver` decides that from heartbeats, not from the configurations' own lists.
+  have stopped each other. `ConflictObserver` tells the older one by its heartbeats.
   The history is still checked, with the older chain as the chosen one. No other kind of failure is attributed.
 
 **What it can still hide.** A wrong answer to an operation that a fork's quorum has answered too, unless it leaves a trace in the records.

@@ -38,6 +38,7 @@ Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These ol
 - `SourceCopy.finishIfSourceIsUnchanged`, the stalled queue of `JobWindow`, and the missing space margin below 7 owners have no
   test of their own.
 - `admitsNoMoreDeclinesThanItCanSettle` is near its lower bound of admitted IDs, so an unrelated change can break it.
+- `ForkedOutcomeScenarioTest#forkStopsAfterItsLookupAtRefusingOwner` misses its state with seeds 4 and 5, where the fork never sends the write to the other shard.
 - `AgedOutageScenarioTest#shortOutageOfThreeOwnersCopiesNoOldOutcome` fails with seeds 3 and 4. There the other shard loses only one owner, whose substitute makes the documented small copy after 36 s.
 - The traffic bound of `formsALargeNetwork` held on its own seed but not on seeds 2 and 4, so an unrelated change can break it.
 - The benchmark divides its figures for each node by the number of nodes that answered at its start, which is too low under overload.

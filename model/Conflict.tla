@@ -16,8 +16,7 @@ VARIABLES
   stored,     \* for each chain and node, the rival's epoch that it has stored, or 0
   yielded,    \* the chains that have set their rows aside
   joined,     \* history: the nodes that have run in each chain
-  hasMet,     \* history: an owner has received a report
-  isMinority  \* history: restored and silent owners were always a minority of the real chain
+  hasMet      \* history: an owner has received a report
 
 Nodes == 1..NodeCount
 Founders == 1..3
@@ -34,21 +33,16 @@ BareRoute == -1
 -----------------------------------------------------------------------------
 (* The rules. *)
 
-IsIndependent(own, rival) ==
-  IsMajority(own.participants \ (IF Weakening = "ForgetFormerOwners"
-                                 THEN rival.participants \cap rival.owners
-                                 ELSE rival.participants),
-             own.owners)
+IsIndependent(own, rival) == IsMajority(own.participants \ rival.participants, own.owners)
 
+(* No chain prevails. Only the weakenings reject a rival. *)
 Prevails(own, rival) ==
-  CASE Weakening = "EveryConflictStops" -> FALSE
-    [] Weakening = "LargerChainPrevails" -> Cardinality(own.owners) > Cardinality(rival.owners)
-    [] Weakening = "IgnoreIndependentRival" -> IsIndependent(own, rival) /\ own.time <= rival.time
-    [] Weakening = "LaterChainPrevails" -> IsIndependent(own, rival) /\ ~IsIndependent(rival, own)
-    [] OTHER -> IsIndependent(own, rival) /\ ~IsIndependent(rival, own) /\ own.time <= rival.time
+  CASE Weakening = "LargerChainPrevails" -> Cardinality(own.owners) > Cardinality(rival.owners)
+    [] Weakening = "IndependentChainPrevails" ->
+         IsIndependent(own, rival) /\ ~IsIndependent(rival, own) /\ own.time <= rival.time
+    [] OTHER -> FALSE
 
-Rejects(own, rival) ==
-  IF Weakening = "RejectLaterEpochs" THEN own.rejectedEpoch > 0 ELSE rival.epoch <= own.rejectedEpoch
+Rejects(own, rival) == rival.epoch <= own.rejectedEpoch
 
 IsFork(own, rival) ==
   \/ Rejects(rival, own)
@@ -77,7 +71,7 @@ Init ==
        /\ chains = [real |-> <<CreateFirst(voters, 1)>>, fork |-> <<>>]
        /\ joined = [real |-> voters, fork |-> {}]
   /\ stored = [name \in Names |-> [node \in Nodes |-> 0]]
-  /\ yielded = {} /\ hasMet = FALSE /\ isMinority = TRUE
+  /\ yielded = {} /\ hasMet = FALSE
 
 StartFork ==
   /\ ~HasForked
@@ -136,23 +130,14 @@ Next ==
      \/ \E name \in {other \in Names : chains[other] # <<>>} :
           \/ ChangeOwners(name) \/ Split(name)
           \/ HasForked /\ (RejectRival(name) \/ ReceiveReport(name) \/ ReceiveRoute(name) \/ Restart(name) \/ Yield(name))
-  /\ isMinority' = (isMinority /\ IsMajority(joined'.real \ joined'.fork, GetLast(chains'.real).owners))
 
 -----------------------------------------------------------------------------
 
-(* Nodes that never ran in the real chain were a majority of the fork, which then looks as real. *)
-HasForkOutgrown == \E index \in DOMAIN chains.fork : IsMajority(joined.fork \ joined.real, chains.fork[index].owners)
-
 IsRealChainIntact == Serves("real") /\ GetVoters("real") = GetRunning("real")
 
-(* The fork has resumed first, or its clocks were behind. *)
-SeemsForkOlder == HasForked /\ GetCurrent("fork").time < GetCurrent("real").time
+OnlyReportsStopChains == ~hasMet => IsRealChainIntact
 
-MinorityStopsNothing == isMinority /\ ~SeemsForkOlder /\ ~HasForkOutgrown => IsRealChainIntact
-
-RealChainIsKept == isMinority \/ ~SeemsForkOlder => "real" \notin yielded
-
-OneChainIsKept == yielded # Names
+BothChainsAreKept == yielded = {}
 
 (* A node that has stored a report tells the owners of both chains, which answer with their own. *)
 HasPendingReport ==

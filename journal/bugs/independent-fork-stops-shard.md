@@ -1,11 +1,11 @@
-# A fork with a majority of new nodes stops a healthy shard
+# A fork stops a healthy shard
 
 Open by design. Random seeds 410137 and 410445 at 145fe175 failed with `not_resumed`. In 419215 at d02d924e, both chains had split once. No record was lost.
 
 **Symptom.** The founder of a network of nine nodes was restored to its image from before the first handoff, and cut off with nodes that
 had never owned data. They formed a configuration of three. When the partition healed, both it and the network's five owners stopped until `recover --keep`.
 
-**Cause.** Both chains had resumed epoch 1, neither had split, and each had a majority that had run only there. That is a [conflict](../conflicts.md).
+**Cause.** Both chains had resumed epoch 1, which is a [conflict](../conflicts.md). Every rule that kept one of them serving [let some fork replace the network](larger-fork-replaces-chain.md).
 
 **Why no rule keeps the network serving.** These runs give every node the same store and messages:
 
@@ -14,7 +14,7 @@ had never owned data. They formed a configuration of three. When the partition h
 
 A rule that keeps the first chain in run 1 sets the acknowledged commits of run 2 aside. Stopping both loses none.
 
-**Test.** `RivalResumptionScenarioTest.forkWithMajorityOfNewNodesDoesNotStopNetwork` is expected to fail.
+**Test.** The three tests `...NotStopNetwork` of `RivalResumptionScenarioTest` are expected to fail.
 A random run has no operator, so it ends there; see [how a run is attributed](../known-issue-attribution.md).
 
-**Open conditions.** The network and a fork have both restarted from the same configuration, and the fork gains a majority of new machines. When they meet, every shard that overlaps the fork stops until `recover --keep`.
+**Open conditions.** The network and a fork have both restarted from the same configuration. When they meet, every shard that overlaps the fork stops until `recover --keep`.

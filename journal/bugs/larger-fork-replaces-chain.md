@@ -1,6 +1,6 @@
 # A fork replaces the network if both resumed one epoch
 
-Open in part. A lead from an independent, model-run test of restored nodes, reproduced in the simulator.
+A lead from an independent, model-run test of restored nodes, reproduced in the simulator.
 
 **Symptom.** Two of three nodes are backed up while the network is stopped. It restarts, grows to five nodes and commits. The two are restored and cut
 off, and fork. When the partition ends, the fork wins, and clients read the value from before the commit.
@@ -8,22 +8,25 @@ off, and fork. When the partition ends, the fork wins, and clients read the valu
 **Cause.** Both chains have resumed the epoch of the backup, so their lists of resumptions do not show which is the fork. It was taken to be the chain with
 the shorter prefix, then the one with fewer owners, and then the later one. A fork whose clocks were 10 minutes behind won.
 
-**First fix.** Routes kept their peak owner count. A fork still won once new nodes had joined it.
+**Fix.** No chain prevails. Two chains that have resumed one epoch [conflict](../conflicts.md), and both stop with their rows until `recover --keep`. The lists of participants, and the rejections that a winner
+recorded, are gone. Rejections that 0.3.0 has stored still hold, because their forks have been deleted.
 
-**Fix.** Neither counts, clocks nor [prefixes](../prefix-chooses-no-chain.md) decide. The chains [conflict](../conflicts.md), and both stop unless exactly one is independent.
-An earlier version of this file called the case of a fork that has split impossible. Its mirror run was not a restored minority, but a fork with a majority of new nodes, which may stop.
+**Cost.** A restored minority now [stops the network](independent-fork-stops-shard.md) too, if its volume snapshot is from an epoch that the network has resumed, and if it was cut off for long enough to resume.
+The snapshot of one founder from its time as the only node can then stop every shard. 13 scenario cases that had asserted continued service now assert the stop, that nothing is set aside, and service after `--keep`.
+The random runs excuse every such stop as that known issue. A snapshot from an epoch that ended by an ordinary handoff still stops nothing.
 
-**Third fix.** A restored or cloned majority with new nodes was the only independent chain, and won. A configuration now lists the times of its last 16 resumptions,
-and the chain that resumed later never prevails. The order only withholds a decision, so it stops both chains and lets no further fork win.
-The cost: a restored minority stops the shard if it resumed before the network did, or if its clocks show a time before that.
+**Rules that failed.** Each let some fork win.
 
-Comparing addresses was rejected on paper: it tells a clone from a rollback, but not a restored majority from a restored minority.
+| Rule | The fork that won |
+|---|---|
+| The higher peak owner count | One that new nodes had joined |
+| The shorter [prefix](../prefix-chooses-no-chain.md) yields | One machine whose siblings had split its shard |
+| The only *independent* chain, a majority of whose owners has run in no other | A restored or cloned majority with new nodes |
+| The same, unless it resumed later | The same, if it resumed first or its clocks were behind. Its nodes have the stores and messages of a network that has grown, and whose founders were copied later |
 
-**What is left.** A fork wins if it has a majority of new machines, a majority of the network's owners is restored, cloned or silent, and the fork seems older:
-it resumed first, its clocks show an earlier time, or its time was dropped from the list or never stored. Its nodes then have the stores and messages of a network that has grown,
-and whose founders were copied later. That network must keep serving.
+The last rule was kept for a while, because a restored minority is within the promises and a copied majority is not. That put an outage above lost commits.
 
-**An attempt that was not kept.** The only fix left is that no chain prevails. With `Participants.prevailsOver` always false, the expected failure passed, and 13 cases in which only a minority is restored or cloned
-stopped the network: 8 of `RivalResumptionScenarioTest`, and all 5 of `RestoredMachineScenarioTest`. The rollback of one machine would stop every shard until an operator chooses. That fault is within the promises, and the copied majority that this bug needs is not.
+**Not built.** Addresses would tell a clone from a rollback, but not a restored majority from a restored minority. A chain that has stored nothing since the common epoch could yield without loss,
+which needs a stop of both chains and a quorum's proof first.
 
-**Tests.** `RivalResumptionScenarioTest`. `clonedMajorityWithNewNodesAndWrongClocksDoesNotReplaceNetwork` is expected to fail.
+**Tests.** `RivalResumptionScenarioTest`, above all `clonedMajorityWithNewNodesAndWrongClocksDoesNotReplaceNetwork`, and `RestoredMachineScenarioTest`. In the model Conflict, `IndependentChainPrevails` sets a chain aside.

@@ -1,6 +1,5 @@
 package org.quorate.node.dht;
 
-import com.google.common.collect.Iterables;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +14,6 @@ import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.FindPeersReply;
-import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteRequest;
 
 /** The {@link RouteCache} together with how recently each route was checked against an owner. */
@@ -41,12 +39,6 @@ final class RouteMap {
   /** Returns the best known route, which may be that of a shard that has split. */
   @Nullable ShardRoute findRoute(long position) {
     return cache.findRoute(position);
-  }
-
-  /** Returns a cached route that rejects the chain of {@code summary}, or null. */
-  @Nullable ShardRoute findRejectingRoute(Route summary) {
-    return Iterables.find(
-        cache.getRoutes(), route -> Branches.rejectsChain(route.wire(), summary), null);
   }
 
   /** Returns the epoch of the best known route, or 0. */

@@ -14,7 +14,6 @@ import java.util.function.BooleanSupplier;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.Message;
@@ -91,7 +90,7 @@ final class RouteService {
     if (Iterables.any(request.getTargetsList(), target -> target.getKnownEpoch() == 0)) {
       warmer.recordDemand();
     }
-    Set<Route> knownRoutes = new LinkedHashSet<>(listRejectingRoutes(request));
+    Set<Route> knownRoutes = new LinkedHashSet<>();
     for (RouteRequest.Target target : request.getTargetsList()) {
       long position = target.getPosition();
       ShardRoute route = routes.findRoute(position);
@@ -124,23 +123,6 @@ final class RouteService {
         routeLookups.lookUpRoute(start, 0, () -> responder.sendRoutes(listRoutes(start, end)));
       }
     }
-  }
-
-  /**
-   * A client that has cached a fork accepts no route of the chosen chain before one that rejects
-   * the fork, and that may belong to any shard that the fork overlaps (R7).
-   */
-  private List<Route> listRejectingRoutes(RouteRequest request) {
-    for (RouteRequest.Target target : request.getTargetsList()) {
-      ShardRoute route = routes.findRoute(target.getPosition());
-      if (route != null
-          && target.hasKnownChain()
-          && Branches.hasDivergedBefore(target.getKnownChain(), route.wire())) {
-        ShardRoute rejecting = routes.findRejectingRoute(target.getKnownChain());
-        return rejecting == null ? ImmutableList.of() : ImmutableList.of(rejecting.wire());
-      }
-    }
-    return ImmutableList.of();
   }
 
   /** Returns consecutive routes from {@code start}, up to the first that needs a lookup. */

@@ -40,13 +40,9 @@ public final class Configurations {
       successors.addConfigurations(
           configuration.toBuilder()
               .setRoute(route)
-              .clearResumptionTimes()
-              .addAllResumptionTimes(
-                  Participants.listResumptionTimes(predecessor, resumption, nowMillis))
+              .setResumptionMillis(
+                  Math.max(predecessor.getResumptionMillis(), resumption == null ? 0 : nowMillis))
               .clearParticipants()
-              .addAllParticipants(
-                  Participants.listParticipants(
-                      replica, configuration.toBuilder().setRoute(route).build()))
               .setAwaitsOwners(predecessor.getAwaitsOwners() && route.getOwnersCount() == 1)
               .clearFormerOwners()
               .addAllFormerOwners(FormerOwners.listFormerOwners(predecessor, route)));

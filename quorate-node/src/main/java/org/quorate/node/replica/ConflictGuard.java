@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores the <i>rivals</i> of this node's chains, which are configurations that conflict with them,
- * and stops each replica that does not prevail over them (R7). A stopped replica keeps its rows. A
- * rival is deleted once a known route has rejected or replaced one of the two chains.
+ * and stops each replica that has one (R7). A stopped replica keeps its rows. A rival is deleted
+ * once a known route has replaced one of the two chains.
  */
 public final class ConflictGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConflictGuard.class);
@@ -51,23 +51,8 @@ public final class ConflictGuard {
    */
   public boolean isStopped(Replica replica) {
     return !replica.getStored().hasSuccessors()
-        && !listRivalRoutes(replica, /* prevails= */ false).isEmpty();
-  }
-
-  /** Returns the routes that the successors of {@code replica} have to reject. */
-  public List<Route> listRejectableRoutes(Replica replica) {
-    return listRivalRoutes(replica, /* prevails= */ true);
-  }
-
-  private List<Route> listRivalRoutes(Replica replica, boolean prevails) {
-    List<Route> routes = new ArrayList<>(0);
-    for (Configuration rival : rivals) {
-      if (Branches.isConflict(replica.getRoute().wire(), rival.getRoute())
-          && Participants.prevailsOver(replica.getConfiguration(), rival) == prevails) {
-        routes.add(rival.getRoute());
-      }
-    }
-    return routes;
+        && Iterables.any(
+            rivals, rival -> Branches.isConflict(replica.getRoute().wire(), rival.getRoute()));
   }
 
   /** Suspends {@code replica} if it {@linkplain #isStopped is stopped}. */

@@ -1,13 +1,10 @@
 package org.quorate.protocol.routing;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.collect.Iterables;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.wire.Rejection;
 import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.Route;
@@ -27,7 +24,7 @@ public final class Branches {
   /** A shorter list has dropped no entry. Earlier releases kept only this many. */
   private static final int MIN_TRUNCATED_COUNT = 16;
 
-  /** The owners of a chain whose rejection was dropped can be rejected again. */
+  /** Only release 0.3.0 has added rejections. */
   static final int MAX_REJECTION_COUNT = 16;
 
   /** A summary of this length takes 200 bytes. */
@@ -63,30 +60,6 @@ public final class Branches {
     return route
         .addResumptions(resumption.toBuilder().setIsListComplete(count + 1 == MIN_TRUNCATED_COUNT))
         .build();
-  }
-
-  /**
-   * Adds a rejection of the conflicting {@code rival} to {@code successor}. That covers only {@code
-   * rival} and its predecessors, because any other route of its chain may be independent.
-   */
-  public static void addRejection(Route.Builder successor, Route rival) {
-    Resumption resumption = findRivalResumption(successor.build(), rival);
-    checkArgument(resumption != null, "successor and rival have not resumed one epoch");
-    if (successor.getRejectionsCount() >= MAX_REJECTION_COUNT) {
-      successor.removeRejections(0);
-    }
-    successor.addRejections(
-        Rejection.newBuilder()
-            .setResumption(resumption)
-            .setLastEpoch(rival.getEpoch())
-            .setShard(rival.getShard()));
-  }
-
-  /** Returns whether {@code route} rejects any part of the chain that {@code summary} lists. */
-  public static boolean rejectsChain(Route route, Route summary) {
-    return Iterables.any(
-        route.getRejectionsList(),
-        rejection -> summary.getResumptionsList().contains(rejection.getResumption()));
   }
 
   /**
@@ -257,9 +230,7 @@ public final class Branches {
         other.getRejectionsList(),
         rejection ->
             rejection.getResumption().equals(resumption)
-                && route.getEpoch() <= rejection.getLastEpoch()
-                && (rejection.getShard() == 0
-                    || Shards.containsShard(route.getShard(), rejection.getShard())));
+                && route.getEpoch() <= rejection.getLastEpoch());
   }
 
   /** Earlier releases listed a revival as a resumption of the epoch before its generation. */

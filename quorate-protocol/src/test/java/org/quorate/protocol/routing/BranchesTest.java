@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Rejection;
 import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.Route;
 
@@ -54,24 +55,15 @@ class BranchesTest {
   }
 
   @Test
-  void rejectionCoversNoOtherShardOfRival() {
-    Route rivalRoot = addResumption(createRoute(4, 3), 2, 1_000);
-    Route rivalHalf = rivalRoot.toBuilder().setShard(2).setEpoch(5).build();
-    Route.Builder own = addResumption(createRoute(5, 3), 2, 2_000).toBuilder();
-
-    Branches.addRejection(own, rivalHalf);
-
-    assertThat(Branches.isFork(rivalHalf, own.build())).isTrue();
-    assertThat(Branches.isFork(rivalRoot, own.build())).isTrue();
-    assertConflict(own.build(), rivalHalf.toBuilder().setShard(3).build());
-  }
-
-  @Test
   void rejectionCoversNoLaterEpochOfRival() {
     Route rival = addResumption(createRoute(4, 3), 2, 1_000);
     Route.Builder own = addResumption(createRoute(5, 3), 2, 2_000).toBuilder();
 
-    Branches.addRejection(own, rival);
+    // As release 0.3.0 has stored it.
+    own.addRejections(
+        Rejection.newBuilder()
+            .setResumption(rival.getResumptions(0))
+            .setLastEpoch(rival.getEpoch()));
 
     assertThat(Branches.isFork(rival, own.build())).isTrue();
     assertThat(Branches.isFork(own.build(), rival)).isFalse();

@@ -83,6 +83,12 @@ class ForkedOutcomeScenarioTest extends ShardedScenario {
     crossingMessages =
         crossingMessages.or(
             matchMessage(message -> message.hasRouteRequest() || message.hasRouteUpdate()));
+    // Owners that know the chosen chain's ABANDON would answer with it, and cast no vote.
+    MessageRule chosenRecovery =
+        holdMessages(
+            REGISTER_REQUEST
+                .and(FROM_NODE)
+                .and(envelope -> !containsHost(forkOwners, envelope.sender())));
     startTransferDecidedBy(KEY);
     awaitMessage(CHANGE);
     cluster.runFor(Duration.ofMillis(100));
@@ -94,6 +100,8 @@ class ForkedOutcomeScenarioTest extends ShardedScenario {
                     Records.commitsTransaction(message.getOutcomeAnnouncement().getDecision())));
 
     awaitMessage(Messages.matchVote(Vote.Kind.LATE));
+    runSeconds(1);
+    chosenRecovery.release();
     runSeconds(60);
 
     assertThat(commits).isEmpty();

@@ -7,20 +7,16 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.TestReporter;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.quorate.api.TransactionResult;
-import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -37,10 +33,6 @@ class RandomConflictScenarioTest extends ConflictScenario {
   private final List<SimulatedNode> realNodes = new ArrayList<>();
   private final List<SimulatedNode> forkNodes = new ArrayList<>();
 
-  /** The identities that have served in each chain, as observed from outside. */
-  private final Set<ByteString> realKeys = new HashSet<>();
-
-  private final Set<ByteString> forkKeys = new HashSet<>();
   private Random random;
 
   static LongStream listSeeds() {
@@ -54,9 +46,6 @@ class RandomConflictScenarioTest extends ConflictScenario {
     startNetworkAndFork(seed);
     String realValue = commitOnSide(realNodes, "bob") ? "bob" : "ada";
     boolean hasForkCommitted = commitOnSide(forkNodes, "eve");
-    boolean isRealIndependent =
-        realValue.equals("bob") && isIndependent(realNodes, realKeys, forkKeys);
-    boolean isForkIndependent = isIndependent(forkNodes, forkKeys, realKeys);
     List<SimulatedNode> realOwners =
         realNodes.stream()
             .filter(node -> hasValue(node, realValue) && node.getStatus().getRolesCount() > 0)
@@ -73,13 +62,12 @@ class RandomConflictScenarioTest extends ConflictScenario {
         !cluster.addClient().getNetworkStatus().findConflictingBranches().isEmpty();
     if (hasConflict) {
       reporter.publishEntry("outcome", "conflict");
-      assertThat(isRealIndependent && !isForkIndependent).isFalse();
       assertThat(cluster.getRunningNodes()).noneMatch(ConflictScenario::isServing);
       assertThat(listArchivedValues(cluster.getNodes())).doesNotContain(realValue, "eve");
       stopClones();
       keepBranchOf(selectNode(realOwners));
       assertOneChainServes(realValue);
-    } else if (realValue.equals("bob") && (isRealIndependent || !isForkIndependent)) {
+    } else if (realValue.equals("bob")) {
       reporter.publishEntry("outcome", hasForkCommitted ? "fork yields" : "no fork");
       assertThat(listArchivedValues(forkNodes).contains("eve")).isEqualTo(hasForkCommitted);
       stopClones();
@@ -142,8 +130,6 @@ class RandomConflictScenarioTest extends ConflictScenario {
         }
       }
       runSeconds(1);
-      addServingKeys(realNodes, realKeys);
-      addServingKeys(forkNodes, forkKeys);
     }
   }
 
@@ -177,25 +163,6 @@ class RandomConflictScenarioTest extends ConflictScenario {
 
   private SimulatedNode selectNode(List<SimulatedNode> nodes) {
     return nodes.get(random.nextInt(nodes.size()));
-  }
-
-  private static void addServingKeys(List<SimulatedNode> nodes, Set<ByteString> keys) {
-    nodes.stream().filter(ConflictScenario::isServing).forEach(node -> keys.add(getKey(node)));
-  }
-
-  private static boolean isIndependent(
-      List<SimulatedNode> side, Set<ByteString> ownKeys, Set<ByteString> rivalKeys) {
-    SimulatedNode node = Iterables.find(side, ConflictScenario::isServing, null);
-    if (node == null) {
-      return false;
-    }
-    List<Peer> owners =
-        ShardRoute.decode(node.getStatus().getRoles(0).getConfiguration().getRoute()).owners();
-    return owners.stream()
-            .map(Peer::publicKey)
-            .filter(key -> ownKeys.contains(key) && !rivalKeys.contains(key))
-            .count()
-        >= Shards.getQuorumSize(owners.size());
   }
 
   private static boolean hasValue(SimulatedNode node, String value) {

@@ -2,6 +2,7 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,8 @@ class RestoredMachineScenarioTest extends ConflictScenario {
 
   @ParameterizedTest
   @CsvSource({"2, 2", "2, 16", "16, 1", "16, 2", "40, 1"})
-  void restoredMachineRejoinsWhateverThePrefixes(int otherMachineCount, int restoredNodeCount) {
+  void restoredMachineReplacesNothingWhateverThePrefixes(
+      int otherMachineCount, int restoredNodeCount) {
     cluster = SimulatedCluster.startNodes(1, createSettings().withoutInvariantChecks());
     SimulatedNode founder = cluster.getNodes().get(0);
     writeRecords(createValues("free"));
@@ -49,7 +51,8 @@ class RestoredMachineScenarioTest extends ConflictScenario {
     runSeconds(120);
 
     assertThat(listArchivedValues(others)).isEmpty();
-    assertThat(others).allMatch(node -> NodeState.getCount(node, "conflict_stops") == 0);
+    assertThat(cluster.getNodes()).noneMatch(ConflictScenario::isServing);
+    keepBranchOf(Iterables.find(others, node -> node.getStatus().getRolesCount() > 0));
     assertThat(readValues(forkClient)).containsOnly("booked");
     for (SimulatedNode node : cluster.getNodes()) {
       assertThat(readValues(addClientOf(node))).as("through %s", node).containsOnly("booked");

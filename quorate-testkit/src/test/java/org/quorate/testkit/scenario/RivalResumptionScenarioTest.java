@@ -42,13 +42,13 @@ class RivalResumptionScenarioTest extends ConflictScenario {
 
   @ParameterizedTest
   @CsvSource({"5, 0, 0", "5, 1, 10", "7, 0, 0", "7, 1, 0"})
-  void restoredFoundersDoNotStopNetworkThatNeverSplit(
+  void restoredFoundersDoNotReplaceNetworkThatNeverSplit(
       int nodeCount, int forkJoinerCount, int clockOffsetMinutes) {
     growNetworkAndCommit(nodeCount);
     forkClockOffset = Duration.ofMinutes(clockOffsetMinutes);
     startFork(nodeA, nodeB, forkJoinerCount);
 
-    verifyForkYields();
+    verifyConflictAndKeepNetwork();
 
     assertThat(getRoute().getShard() == Shards.ROOT).isEqualTo(nodeCount + forkJoinerCount < 8);
     assertThat(List.of(nodeA, nodeB)).anyMatch(ConflictScenario::isServing);
@@ -56,20 +56,21 @@ class RivalResumptionScenarioTest extends ConflictScenario {
 
   @ParameterizedTest
   @CsvSource({"16, 0", "16, 1", "40, 1"})
-  void restoredFoundersStopNoShardOfSplitNetwork(int nodeCount, int forkJoinerCount) {
+  void restoredFoundersReplaceNoShardOfSplitNetwork(int nodeCount, int forkJoinerCount) {
     growNetworkAndCommit(nodeCount);
     assertThat(getRoute().getShard()).isNotEqualTo(Shards.ROOT);
     startFork(nodeA, nodeB, forkJoinerCount);
 
-    verifyForkYields();
+    verifyConflictAndKeepNetwork();
   }
 
+  @ExpectedToFail(value = "independent-fork-stops-shard", withExceptions = KnownBugError.class)
   @Test
   void clonedFoundersDoNotStopNetwork() {
     growNetworkAndCommit(5);
     startFork(cluster.cloneNode(nodeA), cluster.cloneNode(nodeB), 0);
 
-    verifyForkYields();
+    verifyNetworkServesAfterContact();
   }
 
   @ParameterizedTest
@@ -100,9 +101,8 @@ class RivalResumptionScenarioTest extends ConflictScenario {
 
   @ExpectedToFail(value = "independent-fork-stops-shard", withExceptions = KnownBugError.class)
   @Test
-  void restoredFoundersWithSlowClocksDoNotStopNetwork() {
+  void restoredFoundersDoNotStopNetwork() {
     growNetworkAndCommit(5);
-    forkClockOffset = Duration.ofMinutes(-10);
     startFork(nodeA, nodeB, 0);
 
     verifyNetworkServesAfterContact();
@@ -207,7 +207,6 @@ class RivalResumptionScenarioTest extends ConflictScenario {
    * The nodes see what they see in {@link #clonedFoundersDoNotStopNetwork}, with the sides swapped.
    */
   @Test
-  @ExpectedToFail(value = "larger-fork-replaces-chain", withExceptions = KnownBugError.class)
   void clonedMajorityWithNewNodesAndWrongClocksDoesNotReplaceNetwork() {
     growNetworkAndCommit(3);
 
@@ -217,7 +216,14 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     removeNetworkFaults();
     runSeconds(60);
 
-    KnownBugError.throwIf(listArchivedValues(realNodes).contains("ada"));
+    assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
+    assertThat(cluster.getNodes()).noneMatch(ConflictScenario::isServing);
+    forkNodes.subList(0, 2).forEach(SimulatedNode::crash);
+    // A revival requires clocks that agree.
+    forkNodes.forEach(node -> node.setClockOffset(Duration.ZERO));
+    runSeconds(60);
+    keepBranchOf(nodeC);
+    assertOneChainServes("ada");
   }
 
   @ParameterizedTest
@@ -300,11 +306,9 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     assertThat(realNodes).noneMatch(ConflictScenario::isServing);
   }
 
-  /**
-   * C has only the first configuration of the network, over which a fork with slow clocks prevails.
-   */
+  /** C has only the first configuration of the network, and is the first to meet the fork. */
   @Test
-  void rejectionOfEarlierConfigurationDoesNotReplaceNetwork() {
+  void forkThatMeetsFormerOwnerFirstDoesNotReplaceNetwork() {
     backUpFoundersAndRestart();
     nodeC.crash();
     realNodes.addAll(cluster.addNodes(5));
@@ -315,7 +319,7 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     removeNetworkFaults();
     cluster.isolatePeers(realNodes);
     nodeC.start();
-    waitUntil(() -> getLatestConfiguration(nodeA).getRoute().getRejectionsCount() > 0);
+    waitUntil(() -> forkNodes.stream().noneMatch(ConflictScenario::isServing));
 
     removeNetworkFaults();
     runSeconds(30);
@@ -361,20 +365,23 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     runSeconds(2);
   }
 
-  private void verifyForkYields() {
-    SimulatedClient client = addClientOf(nodeC);
-    assertThat(client.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
-
+  private void verifyConflictAndKeepNetwork() {
     removeNetworkFaults();
-    for (int second = 0; second < 60; second++) {
-      assertThat(client.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
-      runSeconds(1);
-    }
+    runSeconds(60);
 
-    assertThat(realNodes)
-        .allMatch(node -> getCount(node, "conflict_stops") + getCount(node, "forks_stopped") == 0);
+    assertThat(cluster.getNodes()).noneMatch(ConflictScenario::isServing);
+    assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
+    keepBranchOf(
+        Iterables.find(
+            realNodes,
+            node ->
+                node.getStatus().getRolesCount() > 0
+                    && NodeState.getStoredRecord(node, KEY)
+                        .getValue()
+                        .toStringUtf8()
+                        .equals("ada")));
     assertOneChainServes("ada");
-    assertThat(forkClient.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
+    assertThat(forkClient.readSnapshot(List.of(KEY)).get(KEY).getString()).isEqualTo("ada");
     assertThat(listArchivedValues(forkNodes)).contains("eve");
   }
 

@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,6 @@ import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.RolePhase;
@@ -124,8 +122,7 @@ public final class HandoffPlanner {
    */
   @Nullable Plan createPlan(List<PeerInfo> closest, boolean isForced) {
     List<Candidate> owners = describeOwners();
-    // The nodes of a rival refuse every copy until it is rejected.
-    if (replica.getConfiguration().hasPendingRevival() || !listRejectableRoutes().isEmpty()) {
+    if (replica.getConfiguration().hasPendingRevival()) {
       boolean isRepair = Iterables.any(owners, this::isRenamed);
       return isForced || isHandoffRequested() || isRepair
           ? buildPlan(owners, isRepair, replica.getShard())
@@ -277,15 +274,7 @@ public final class HandoffPlanner {
     return replica.getHandoff().isOpenRequested()
         || replica.getHandoff().isRevivalStepRequested()
         || replica.isImportMarkRequested()
-        || markCheck.isMarkAbsent()
-        || !listRejectableRoutes().isEmpty();
-  }
-
-  /** The latest come first, because the rejection of a route covers its predecessors. */
-  private List<Route> listRejectableRoutes() {
-    return ImmutableList.sortedCopyOf(
-        Comparator.comparingLong(Route::getEpoch).reversed(),
-        context.replicas().getConflicts().listRejectableRoutes(replica));
+        || markCheck.isMarkAbsent();
   }
 
   /** Returns a value that changes when a shard with {@link #hasFinalOwners} may need a plan. */
@@ -529,11 +518,6 @@ public final class HandoffPlanner {
         replica.getRoute().wire().toBuilder()
             .clearOwners()
             .setEpoch(replica.getId().getEpoch() + 1);
-    for (Route rival : listRejectableRoutes()) {
-      if (!Branches.isFork(rival, route.build())) {
-        Branches.addRejection(route, rival);
-      }
-    }
     if (replica.isImportMarkRequested()) {
       route.setImportWatermarkMillis(replica.getHandoff().getRequestedImportMillis());
     } else if (markCheck.isMarkAbsent()) {

@@ -92,8 +92,6 @@ public final class RestoreNotices {
   }
 
   private static boolean hasResumedAfter(Replica replica, long restoreMillis) {
-    return Iterables.any(
-        replica.getConfiguration().getResumptionTimesList(),
-        resumption -> resumption.getMillis() > restoreMillis);
+    return replica.getConfiguration().getResumptionMillis() > restoreMillis;
   }
 }

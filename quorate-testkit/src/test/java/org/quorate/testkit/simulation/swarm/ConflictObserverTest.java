@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
 
-/** A random run excuses an outage only if a fork with a majority of new nodes has caused it. */
+/** A random run excuses an outage only if a conflict with a fork has caused it. */
 class ConflictObserverTest {
   private static final Duration GROWTH_TIME = Duration.ofSeconds(120);
 
@@ -21,9 +22,10 @@ class ConflictObserverTest {
   private final List<SimulatedNode> founders = List.copyOf(cluster.getNodes());
   private final ConflictObserver conflicts = new ConflictObserver(cluster);
 
-  @Test
-  void excusesOutageOnceIndependentForkHasStoppedNetwork() {
-    startFork(/* joinerCount= */ 3);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void excusesOutageOnceForkHasStoppedNetwork(int joinerCount) {
+    startFork(joinerCount);
     Route networkRoute = getRoute(founders.get(2));
     assertThat(conflicts.listStoppedRoutes()).isEmpty();
 
@@ -31,16 +33,6 @@ class ConflictObserverTest {
     cluster.runFor(Duration.ofSeconds(30));
 
     assertThat(conflicts.listStoppedRoutes()).containsExactly(networkRoute);
-  }
-
-  @Test
-  void excusesNoOutageThatRestoredNodesAloneHaveCaused() {
-    startFork(/* joinerCount= */ 0);
-    Route networkRoute = getRoute(founders.get(2));
-    Route forkRoute = getRoute(founders.get(0));
-
-    assertThat(conflicts.findStoppableRoute(networkRoute, forkRoute)).isNull();
-    assertThat(conflicts.findStoppableRoute(forkRoute, networkRoute)).isNull();
   }
 
   /** Both chains resume the epoch in which the founders were stopped. */
