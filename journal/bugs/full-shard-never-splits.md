@@ -13,9 +13,11 @@ it asks any node for a copy (`SplitRule.isTooLargeToMove`). The same processes t
 | Choice | Reason |
 |---|---|
 | A share of the store, and not of the limit | A limit far below the data would split the shard down to 16 records, and shards never merge |
-| Each half must get an eighth of the data | Without that, a store with one partition split into 28 shards |
+| An eighth of the data must be outside the dominant partition | Without that, a store with one partition split into 28 shards |
 | No split without another eligible node | It would free nothing |
+
+**A first fix that failed.** It required an eighth of the data in each half of the next split. Another independent, model-run test filled the nodes with four partitions whose positions began with the same bit, and nothing split.
 
 **Cost.** A full network of one shard gets about four, even if the new node has room for all of it. A new node with under a quarter of the owners' limit still takes nothing.
 
-**Tests.** The three tests `fullOwners...` of `DiskLimitScenarioTest`, each with a mutation.
+**Tests.** The four tests `fullOwners...` of `DiskLimitScenarioTest`, each with a mutation.

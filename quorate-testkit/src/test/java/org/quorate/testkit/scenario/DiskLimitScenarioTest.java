@@ -3,14 +3,18 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.NodeState.getCount;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.KeyLayout;
+import org.quorate.protocol.Shards;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -76,8 +80,27 @@ class DiskLimitScenarioTest extends Scenario {
   @CsvSource({"7, 11, 0", "7, 11, 20", "3, 11, 0"})
   void fullOwnersSplitTheirShardForNodesWithSameLimit(
       int fullCount, int newCount, int joinIntervalSeconds) {
-    long diskLimitBytes = fillNodes(fullCount, "item/");
+    addNodesAndWrite(fillNodes(fullCount, "item/"), newCount, joinIntervalSeconds);
+  }
 
+  @Test
+  void fullOwnersSplitPartitionsWithCommonPrefix() {
+    String[] partitions =
+        Stream.iterate(0, index -> index + 1)
+            .map(index -> "item/" + index + "/~/")
+            .filter(
+                partition ->
+                    Shards.containsPosition(
+                        /* shard= */ 0b100,
+                        KeyLayout.PARTITIONED.computePosition(
+                            ByteString.copyFromUtf8(partition + "0"))))
+            .limit(4)
+            .toArray(String[]::new);
+
+    addNodesAndWrite(fillNodes(7, partitions), 11, /* joinIntervalSeconds= */ 0);
+  }
+
+  private void addNodesAndWrite(long diskLimitBytes, int newCount, int joinIntervalSeconds) {
     for (int index = 0; index < newCount; index++) {
       cluster.addNode().getStorage().setDiskLimitBytes(diskLimitBytes);
       runSeconds(joinIntervalSeconds);
@@ -111,10 +134,10 @@ class DiskLimitScenarioTest extends Scenario {
   }
 
   /** Starts nodes whose records exceed their disk limit, and returns that limit. */
-  private long fillNodes(int nodeCount, String keyPrefix) {
+  private long fillNodes(int nodeCount, String... keyPrefixes) {
     startCluster(nodeCount);
     for (int index = 0; index < 200; index++) {
-      writeRecords(Map.of(keyPrefix + index, "x".repeat(2_000)));
+      writeRecords(Map.of(keyPrefixes[index % keyPrefixes.length] + index, "x".repeat(2_000)));
     }
     long diskLimitBytes = 380_000;
     cluster.getNodes().forEach(node -> node.getStorage().setDiskLimitBytes(diskLimitBytes));

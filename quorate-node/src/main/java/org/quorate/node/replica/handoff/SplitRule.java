@@ -5,6 +5,7 @@ import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.RecordTable;
 import org.quorate.node.state.Region;
 import org.quorate.node.state.RowTotals;
+import org.quorate.protocol.Partitions;
 import org.quorate.protocol.Shards;
 
 /** Measures the shard of one active replica, and decides whether its data or load outgrow it. */
@@ -24,7 +25,7 @@ public final class SplitRule {
   /** A full store of one shard splits into quarters, of which an equal node can take three. */
   private static final int MOVABLE_STORE_DIVISOR = 3;
 
-  private static final int MIN_CHILD_DIVISOR = 8;
+  private static final int MIN_SEPARABLE_DIVISOR = 8;
 
   /** Estimates for the users' records of a shard. */
   public record Size(long recordCount, long byteCount) {}
@@ -98,10 +99,20 @@ public final class SplitRule {
     }
     RecordTable table = context.rows().getTable();
     long shardBytes = table.estimateDiskBytes(replica.getShard());
-    long lowerBytes = table.estimateDiskBytes(2 * replica.getShard());
     // Shards never merge, and it takes 24 splits to divide a partition.
     return shardBytes > table.estimateDiskBytes(Shards.ROOT) / MOVABLE_STORE_DIVISOR
-        && Math.min(lowerBytes, shardBytes - lowerBytes) > shardBytes / MIN_CHILD_DIVISOR;
+        && shardBytes - measureDominantPartition() > shardBytes / MIN_SEPARABLE_DIVISOR;
+  }
+
+  /** Returns the bytes that remain in the larger half, down to the range of one partition. */
+  private long measureDominantPartition() {
+    RecordTable table = context.rows().getTable();
+    long range = replica.getShard();
+    while (Shards.getEnd(range) - Shards.getStart(range) > Partitions.POSITION_COUNT) {
+      range *= 2;
+      range += table.estimateDiskBytes(range + 1) > table.estimateDiskBytes(range) ? 1 : 0;
+    }
+    return table.estimateDiskBytes(range);
   }
 
   private boolean isDivisible() {
