@@ -1,20 +1,30 @@
-# An adoption of copies from different times half applies commits
+# An adoption of copies from different times half applied commits
 
-**Open.** Found by a model-run reading of the docs and the journal.
+**Open in part.** Found by a model-run reading of the docs and the journal.
 
 **How it showed.** The owners of one shard are copied before a transfer, and all other nodes after it. The adopted network has the credit without the debit, and nothing lists the transaction.
 
-**Cause.** Each shard resumes from its own copies, and an adoption does not compare shards.
+**Cause.** Each shard resumed from its own copies, and an adoption did not compare shards. No copy has the debit, and the value before the credit is [erased](../../docs/storage.md#erasure), so an adoption can only refuse to serve.
 
-**Why no fix makes it whole.** No copy has the debit, and the value before the credit is [erased](../../docs/storage.md#erasure), so an adoption can neither finish nor undo the transfer. It could only refuse to serve. Take two runs:
+**Fix.** An adopted shard, unless it is the only one, stays closed until one node has compared all shards (`AdoptionCheck`). A commit has one timestamp in its receipt and its writes, so the comparison needs two rules:
 
-1. The owners of the debited key stop and are copied. They restart, the transfer commits, and the other nodes stop and are copied.
-2. The same owners stop and are copied, and stay down. A transaction that only credits the other key commits, and the other nodes stop and are copied.
+- A receipt lists 16 bits of the position of each write. Some record with each prefix must be at least as late.
+- Each of the latest 65,536 timestamps of records must be a committed receipt's. This finds a copy that lacks the receipt.
 
-Run 2 is a move of stopped nodes, which loses nothing and must serve the credit. Run 1 must not. An outcome names the position of its first write, and no other, so the copies differ only in some cases.
+If either fails, every shard stays closed, and the log and `status` name `quorate recover --invite FILE --open`.
 
-**Fix to try.** Run the revival's check for lost writes at an adoption, and keep a shard closed if it finds one. Storing every shard of a commit would cover all cases.
+| Option | Verdict |
+|---|---|
+| The revival's check of the first write | Built first. With a stale second key, the test's transfer still half applied. |
+| Close only the stale shard | Rejected. A lost receipt does not tell which shard is stale. |
+| Compare the times at which the shards last ran | Rejected. It closes every network whose nodes were stopped one after another under load. |
+| A second command after each adoption | Rejected. Embedded nodes have no operator, and consistent copies need none. |
 
-**How to avoid it.** Stop all nodes before the first copy, or use an export. For copies from different times, [a revival](../../docs/recovery.md#keeping-the-invites) with `--since` lists the commits to check.
+**Cost.** Each stored commit and each `COMMIT` message has 2 more bytes for each write. An adopted network serves nothing until every shard has a quorum, one node has read the timestamp of every record and outcome,
+and each shard has made one more handoff. That was not measured at full scale. A commit whose receipt was deleted early, because its ID was days old, can keep a quiet network closed in error.
 
-**Test.** `RestoredBackupScenarioTest#adoptionOfCopiesFromDifferentTimesKeepsTransferWhole` is expected to fail.
+**What is left.** The comparison passes if each commit that a copy lacks has lost its receipt too, and each of its other keys has changed again. A receipt of an earlier release lists no writes, so only the second rule applies to it.
+A [revival](../../docs/recovery.md#reviving-a-shard) of one adopted shard opens all others without a comparison; its list with `--since` has the commits to check.
+Left to try: each shard stores the latest commit that it has shared with each other one.
+
+**Tests.** `AdoptionCheckScenarioTest`, in which `lostTransferWhoseCreditHasChangedAgainKeepsShardsClosed` is expected to fail.

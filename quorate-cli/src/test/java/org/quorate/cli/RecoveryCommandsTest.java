@@ -15,8 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -326,6 +328,43 @@ class RecoveryCommandsTest {
                 .filter(line -> line.startsWith("revived shard")))
         .containsExactly("revived shard " + prefix);
     assertThat(getStatus().findPendingRevivals()).hasSize(plans.size() - 1);
+  }
+
+  @Test
+  void adoptedShardIsClosedBesideShardWithoutQuorumUntilItIsOpened() throws Exception {
+    startNetwork(12);
+    List<ShardRoute> routes = getStatus().shards().stream().map(ShardStatus::route).toList();
+    List<Integer> ports = nodes.stream().map(QuorateNode::getListenPort).toList();
+    Set<Integer> absentIndexes = new HashSet<>();
+    for (int index = 0; index < ports.size(); index++) {
+      if (!routes.get(0).toKeyLocation().owners().contains(nodes.get(index).getAddress())) {
+        absentIndexes.add(index);
+      }
+    }
+    String key = findKeyInShard(routes.get(0));
+    closeNodes();
+    nodes.clear();
+    Path directory = root.resolve("network");
+    Files.copy(root.resolve("invite"), directory.resolve("invite"));
+    runCommand(ExitCodes.SUCCESS, "recover", "--data-directory=" + directory, "--yes");
+    invite = InviteOption.readInvite(directory.resolve("invite"));
+    for (int index = 0; index < ports.size(); index++) {
+      if (!absentIndexes.contains(index)) {
+        nodes.add(startNode(directory.resolve("node-" + index), ports.get(index)));
+      }
+    }
+    invite = nodes.get(0).getInvite();
+    String inviteOption = "--invite=" + Files.writeString(root.resolve("invite"), invite.encode());
+    waitUntil(() -> !getStatus().findClosedConfigurations().isEmpty());
+
+    assertThat(runCommand(ExitCodes.ERROR, "status", inviteOption, "--json").output())
+        .contains("\"awaits\":\"adoption_check\"", "recover --invite FILE --open");
+    assertThat(CommandResult.runCommand("put", inviteOption, "--timeout=2s", key, "ada").exitCode())
+        .isNotZero();
+
+    assertThat(runCommand(ExitCodes.SUCCESS, "recover", inviteOption, "--open", "--yes").output())
+        .contains("opened shard");
+    runCommand(ExitCodes.SUCCESS, "put", inviteOption, key, "ada");
   }
 
   @Test

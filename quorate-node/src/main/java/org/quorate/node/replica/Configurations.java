@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.FormerOwners;
 import org.quorate.protocol.routing.ShardRoute;
@@ -44,6 +45,11 @@ public final class Configurations {
                   Math.max(predecessor.getResumptionMillis(), resumption == null ? 0 : nowMillis))
               .clearParticipants()
               .setAwaitsOwners(predecessor.getAwaitsOwners() && route.getOwnersCount() == 1)
+              .setAwaitsAdoptionCheck(
+                  configuration.getAwaitsAdoptionCheck()
+                      || (resumption != null
+                          && resumption.getStartsGeneration()
+                          && replica.getShard() != Shards.ROOT))
               .clearFormerOwners()
               .addAllFormerOwners(FormerOwners.listFormerOwners(predecessor, route)));
     }

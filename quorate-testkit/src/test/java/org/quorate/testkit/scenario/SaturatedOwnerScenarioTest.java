@@ -46,7 +46,7 @@ class SaturatedOwnerScenarioTest extends Scenario {
     startSlowCluster(/* nodeCount= */ 7, /* clientCount= */ 40, /* cpuSlowdown= */ 20);
     runFunctionsAmongAdds(index -> "counter/" + index, 3).forEach(Scenario::assertCommitted);
 
-    List<Call> functions = runFunctionsAmongAdds(index -> KEY, 10);
+    List<Call> functions = runFunctionsAmongAdds(index -> KEY, 40);
 
     KnownBugError.throwIf(
         functions.stream().anyMatch(call -> isRefused(call, RefusalReason.CONFLICT)));

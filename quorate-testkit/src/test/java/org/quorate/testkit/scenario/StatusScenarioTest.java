@@ -147,7 +147,7 @@ class StatusScenarioTest extends Scenario {
   }
 
   private static List<String> listBatchKeys(int batchIndex) {
-    return IntStream.range(0, 64).mapToObj(index -> "queue/" + batchIndex + "/" + index).toList();
+    return IntStream.range(0, 64).mapToObj(index -> "queue/" + batchIndex + "/~/" + index).toList();
   }
 
   private static String formatAddress(SimulatedNode node) {

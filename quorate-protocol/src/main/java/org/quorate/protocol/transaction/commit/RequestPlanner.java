@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -23,6 +24,7 @@ import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.WritePrefixes;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Receipt;
@@ -194,6 +196,9 @@ public final class RequestPlanner {
   public static Receipt.Builder createReceipt(TransactionRequest request, RouteCache routes) {
     Set<String> keys = request.getWrites().keySet();
     return Receipt.newBuilder()
+        .setWritePrefixes(
+            WritePrefixes.encodePositions(
+                Iterables.transform(keys, key -> routes.computePosition(Keys.encodeKey(key)))))
         .setFirstWritePosition(
             keys.isEmpty()
                 ? Shards.POSITION_LIMIT

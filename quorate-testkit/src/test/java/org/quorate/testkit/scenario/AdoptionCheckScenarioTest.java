@@ -1,0 +1,174 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.protocol.wire.StatusReply;
+import org.quorate.testing.KnownBugError;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.DiskImage;
+
+/** An adopted network serves only if the copies of its shards agree on every commit. */
+class AdoptionCheckScenarioTest extends ShardedScenario {
+  private static final String FAILURE = "The adopted stores are from different times";
+
+  /** The part of the transfer whose owners are copied before it. */
+  private enum EarlyCopy {
+    DEBIT,
+    CREDIT,
+    RECEIPT
+  }
+
+  @ParameterizedTest
+  @EnumSource(EarlyCopy.class)
+  void copiesFromDifferentTimesStayClosedUntilOperatorOpensThem(EarlyCopy early) {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    Map<SimulatedNode, DiskImage> earlyImages =
+        captureDisks(
+            switch (early) {
+              case DEBIT -> keyOwners;
+              case CREDIT -> otherOwners;
+              case RECEIPT -> decisionOwners;
+            });
+    assertCommitted(startTransfer(addClient()));
+    runSeconds(5);
+
+    adoptNetwork(earlyImages);
+    assertThat(hasFailureWarning()).isTrue();
+
+    for (String key : List.of(KEY, otherKey)) {
+      assertThat(addClient().startSnapshot(List.of(key)).awaitResult()).isEmpty();
+      assertRefused(startCommit(addClient(), createPut(key)), RefusalReason.UNAVAILABLE);
+    }
+    if (early == EarlyCopy.DEBIT) {
+      cluster.getNodes().forEach(SimulatedNode::restart);
+      waitUntil(this::hasFailureWarning);
+      assertThat(addClient().startSnapshot(List.of(otherKey)).awaitResult()).isEmpty();
+    }
+
+    openShards();
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .containsEntry(KEY, early == EarlyCopy.DEBIT ? "10" : "7")
+        .containsEntry(otherKey, early == EarlyCopy.CREDIT ? "10" : "13");
+    assertThat(hasFailureWarning()).isFalse();
+  }
+
+  /** The receipt and the debit are lost, and the credit's record has a later timestamp. */
+  @Test
+  @ExpectedToFail(value = "live-backup-half-applies", withExceptions = KnownBugError.class)
+  void lostTransferWhoseCreditHasChangedAgainKeepsShardsClosed() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    Map<SimulatedNode, DiskImage> earlyImages = captureDisks(keyOwners);
+    SimulatedClient client = addClient();
+    TransactionRequest transfer =
+        TransactionRequest.newBuilder().put(KEY, "7").append(otherKey, "+3").build();
+    assertCommitted(startCommit(client, createIdInShardOf(client, KEY), transfer));
+    TransactionRequest append = TransactionRequest.newBuilder().append(otherKey, "+1").build();
+    assertCommitted(startCommit(client, createIdInShardOf(client, otherKey), append));
+    runSeconds(60);
+
+    adoptNetwork(earlyImages);
+
+    KnownBugError.throwIf(
+        !hasFailureWarning()
+            && cluster
+                .readRecords(List.of(KEY, otherKey))
+                .equals(Map.of(KEY, "10", otherKey, "10+3+1")));
+  }
+
+  /** The owners of one shard stop under load, and all others later, with commits in flight. */
+  @Test
+  void copiesOfStoppedNodesOpenWithoutOperator() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    assertCommitted(
+        startCommit(
+            client, TransactionRequest.newBuilder().delete("absent").delete(otherKey).build()));
+    LedgerLoad load = new LedgerLoad(cluster);
+    load.setClients(Stream.generate(this::addClient).limit(4).toList());
+    load.runTransactions(40, 300);
+    cluster.getOwners(LedgerLoad.SHARED_KEYS.get(0)).forEach(SimulatedNode::crash);
+    load.runTransactions(20, 300);
+
+    adoptNetwork(Map.of());
+    assertThat(hasFailureWarning()).isFalse();
+
+    Map<String, String> values = cluster.readRecords(LedgerLoad.SHARED_KEYS);
+    for (LedgerLoad.Entry entry : load.entries) {
+      assertThat(entry.keys().subList(0, 2))
+          .filteredOn(key -> values.getOrDefault(key, "").contains(entry.token()))
+          .size()
+          .isIn(0, 2);
+    }
+  }
+
+  private static Map<SimulatedNode, DiskImage> captureDisks(List<SimulatedNode> nodes) {
+    return Maps.toMap(nodes, SimulatedNode::captureDisk);
+  }
+
+  private static TransactionRequest createPut(String key) {
+    return TransactionRequest.newBuilder().put(key, "0").build();
+  }
+
+  private void adoptNetwork(Map<SimulatedNode, DiskImage> earlyImages) {
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.getClients().forEach(SimulatedClient::crash);
+    earlyImages.forEach(SimulatedNode::restoreFiles);
+    cluster.getNodes().forEach(SimulatedNode::adoptStore);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    waitUntil(() -> !listClosedConfigurations().isEmpty());
+    waitUntil(() -> hasFailureWarning() || listClosedConfigurations().isEmpty());
+  }
+
+  private boolean hasFailureWarning() {
+    return cluster.getNodes().stream()
+        .flatMap(node -> node.getStatus().getWarningsList().stream())
+        .anyMatch(warning -> warning.startsWith(FAILURE) && warning.contains("--open"));
+  }
+
+  private List<Configuration> listClosedConfigurations() {
+    return cluster.getNodes().stream()
+        .flatMap(node -> node.getStatus().getRolesList().stream())
+        .map(StatusReply.Role::getConfiguration)
+        .filter(Configuration::getAwaitsAdoptionCheck)
+        .distinct()
+        .toList();
+  }
+
+  /** Sends the requests of {@code quorate recover --open}. */
+  private void openShards() {
+    SimulatedClient operator = addClient();
+    for (int round = 0; round < 30 && !listClosedConfigurations().isEmpty(); round++) {
+      for (Configuration closed : listClosedConfigurations()) {
+        ReviveRequest.Builder request =
+            ReviveRequest.newBuilder().setStep(ReviveRequest.Step.OPEN).setConfiguration(closed);
+        for (ByteString owner : closed.getRoute().getOwnersList()) {
+          operator
+              .getSession()
+              .getRequester()
+              .call(
+                  Peer.decode(owner),
+                  Message.newBuilder().setReviveRequest(request),
+                  1_000,
+                  reply -> {});
+        }
+      }
+      runSeconds(1);
+    }
+  }
+}
