@@ -352,8 +352,8 @@ final class BodyExecution implements TransactionContext {
       call.retryStep();
     } else {
       boolean isNewKey = !readRecords.isEmpty() && attempts.getFailedKeys().add(key);
-      commit.checkSnapshot(
-          ImmutableSet.of(key),
+      commit.retryAfterSnapshot(
+          key,
           () -> {
             if (isNewKey) {
               attempts.getFailedKeys().remove(key);

@@ -16,6 +16,7 @@ import org.quorate.protocol.wire.Record;
 /** The appends of a request whose versions are checked, so that their locks hold whole values. */
 final class CheckedAppends {
   private int byteCount;
+  private int unreadCount;
   private @Nullable String firstExcessKey;
 
   /** Counts those of {@code records} that are in {@code readKeys} or have an expected version. */
@@ -25,9 +26,12 @@ final class CheckedAppends {
       if (entry.getValue() instanceof Write.Append append) {
         ByteString key = Keys.encodeKey(entry.getKey());
         Record record = records.get(key);
-        if (record != null
-            && (readKeys.contains(key)
-                || request.getExpectedVersions().containsKey(entry.getKey()))) {
+        if (!readKeys.contains(key) && !request.getExpectedVersions().containsKey(entry.getKey())) {
+          continue;
+        }
+        if (record == null) {
+          unreadCount++;
+        } else {
           addValue(entry.getKey(), record.getValue().size() + append.suffix().length);
         }
       }
@@ -37,6 +41,11 @@ final class CheckedAppends {
   /** Returns the total size of the new values. */
   int getByteCount() {
     return byteCount;
+  }
+
+  /** Returns {@link #getByteCount} plus the largest value for each append without a record. */
+  int getMaxByteCount() {
+    return byteCount + unreadCount * Limits.MAX_VALUE_BYTES;
   }
 
   /** Describes the first append beyond {@link Limits#MAX_CHECKED_APPEND_BYTES}, or returns null. */

@@ -83,11 +83,15 @@ final class RequestCommit {
         && !(principal.isMember() && mayExceedLockQuota(records))) {
       return false;
     }
+    delegateRequest();
+    return true;
+  }
+
+  private void delegateRequest() {
     if (!refuseIfCheckFails(readRecords)) {
       attempts.stopLocking();
       call.delegateRequest(request, listKeys(), readRecords);
     }
-    return true;
   }
 
   /** A member's quota of locks has room for three times the limit of a request's writes. */
@@ -202,9 +206,26 @@ final class RequestCommit {
   }
 
   /**
+   * Runs {@code retry} after a snapshot of {@code failedKey} and of the values that no attempt has
+   * downloaded in time. A member delegates instead if those may exceed its quota of locks.
+   */
+  void retryAfterSnapshot(ByteString failedKey, Runnable retry) {
+    Map<ByteString, Record> known = attempts.getKnownRecords();
+    Set<ByteString> missingKeys =
+        Sets.difference(RequestPlanner.findKeysToUpdateLocally(request), known.keySet());
+    if (context.environment().network().getLocalPrincipal().isMember()
+        && new CheckedAppends(request, readRecords.keySet(), known).getMaxByteCount()
+            > Limits.MAX_TRANSACTION_BYTES) {
+      delegateRequest();
+    } else {
+      checkSnapshot(Sets.union(ImmutableSet.of(failedKey), missingKeys), retry);
+    }
+  }
+
+  /**
    * Runs {@code next} if the reads and the request hold on a snapshot that includes {@code keys}.
    */
-  void checkSnapshot(Set<ByteString> keys, Runnable next) {
+  private void checkSnapshot(Set<ByteString> keys, Runnable next) {
     execution.readSnapshot(
         execution.addReadKeys(keys),
         records -> {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
@@ -31,6 +32,7 @@ import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Message.BodyCase;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Row;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedClient.ExportResult;
@@ -65,6 +67,22 @@ final class LargeValueScenarioTest extends Scenario {
     assertThat(client.getCounters().getCounts().get(TransportCounters.BYTES_SENT))
         .isLessThan(2L * Limits.MAX_TRANSACTION_BYTES);
     verifyRecords(Maps.transformValues(values, value -> createValue(1, value)));
+  }
+
+  /** The minimum windows of the connections to 7 owners together exceed this uplink. */
+  @Test
+  void commitsLargestTransactionOverUplinkOf200Kilobits() {
+    assertCommitted(startSlowUpload(ONE_MEGABIT_BYTES / 5));
+  }
+
+  @Test
+  @ExpectedToFail(value = "upload-congests-slow-uplink", withExceptions = KnownBugError.class)
+  void commitsLargestTransactionOverUplinkOf32Kilobits() {
+    Call call = startSlowUpload(4_000);
+
+    KnownBugError.throwIf(
+        isRefused(call, RefusalReason.ABORTED) || isRefused(call, RefusalReason.UNAVAILABLE));
+    assertCommitted(call);
   }
 
   @Test
@@ -291,6 +309,16 @@ final class LargeValueScenarioTest extends Scenario {
 
     awaitLocks(KEY, lockCount, nodeC);
     verifyRecord(1, "10");
+  }
+
+  private Call startSlowUpload(long bytesPerSecond) {
+    startDatagramCluster();
+    SimulatedClient client = addClient();
+    client.getHost().limitUplink(bytesPerSecond);
+    client.setTimeout(Duration.ofMinutes(10));
+    TransactionRequest.Builder request = TransactionRequest.newBuilder();
+    createValues(4, Limits.MAX_VALUE_BYTES - 2).forEach(request::put);
+    return startCommit(client, request.build());
   }
 
   /** The values differ in size, and the transport sends the shorter pages first. */

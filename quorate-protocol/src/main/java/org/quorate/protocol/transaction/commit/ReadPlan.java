@@ -12,7 +12,8 @@ import org.quorate.protocol.wire.Record;
  *
  * @param valueKeys the keys whose values are needed even if they are large
  * @param declaredKeys further keys, which are locked with their values unless an owner skips them
- * @param knownRecords the versions that the call has read before, which need no download
+ * @param knownRecords the versions that the call has read before, which need no download. A round
+ *     that abandons its attempt after a long wait adds those that it has downloaded
  * @param isForFunction whether the function sees the records, which must then form a snapshot
  * @param holdMillis the minimum time for which the attempt then keeps its locks without a request
  */

@@ -234,11 +234,22 @@ final class ReadRound extends LockRound {
     if (awaitsValue || attempt.getOwners().hasGrantedOtherRecord(target.getKey())) {
       // The next attempt waits for this key alone, so it would replace only one stale route.
       lookUpUnansweredRoutes();
+      keepDownloads();
       attempt.abandon(
           silent != null
               ? new AttemptFailure(Kind.SILENT, silent.getKey())
               : new AttemptFailure(
                   awaitsValue ? Kind.NEEDS_SNAPSHOT : Kind.BLOCKED, target.getKey()));
+    }
+  }
+
+  /** Passes the finished downloads to the next attempt, whose rounds all start after them. */
+  private void keepDownloads() {
+    for (ByteString key : plan.valueKeys()) {
+      Record downloaded = downloads.getRecord(key);
+      if (downloaded.getVersion() > 0) {
+        plan.knownRecords().put(key, downloaded);
+      }
     }
   }
 

@@ -57,6 +57,9 @@ public final class ValueUpload extends QuorumCall<Integer> {
   /** The repair of a larger upload could keep its attempt's locks for many seconds. */
   private static final int MAX_EARLY_BYTES = 2 * MIN_WINDOW_BYTES;
 
+  /** Half of the shortest time for which an owner keeps an unused value. */
+  private static final long RENEWAL_MILLIS = 10_000;
+
   /** The piece mask of an owner that has the whole value. */
   private static final int COMPLETE = -1;
 
@@ -107,6 +110,11 @@ public final class ValueUpload extends QuorumCall<Integer> {
 
   /** The transport has a window for each owner, but all of them share this client's uplink. */
   private int windowBytes = MIN_WINDOW_BYTES;
+
+  /** The public keys of the owners whose piece has timed out since the last prompt delivery. */
+  private final Set<ByteString> timedOutOwnerKeys = new HashSet<>();
+
+  private long renewedMillis = context.getMonotonicMillis();
 
   /** Creates an upload whose {@code callback} gets the references, or null if it stalls. */
   public ValueUpload(
@@ -207,7 +215,30 @@ public final class ValueUpload extends QuorumCall<Integer> {
             delivery -> context.requester().getShardLatencies().setSilent(delivery.owner(), true));
     // The transport does not retransmit a piece that fits one datagram.
     long cutoffMillis = context.getMonotonicMillis() - 3 * getForwardingMillis();
-    sentMillisByDelivery.values().removeIf(sentMillis -> sentMillis < cutoffMillis);
+    Map<Delivery, Long> timedOut =
+        Maps.filterValues(sentMillisByDelivery, sentMillis -> sentMillis < cutoffMillis);
+    timedOut.keySet().forEach(delivery -> timedOutOwnerKeys.add(delivery.owner().publicKey()));
+    timedOut.clear();
+    if (context.getMonotonicMillis() - renewedMillis >= RENEWAL_MILLIS) {
+      renewValues();
+    }
+  }
+
+  /** Offers the complete values again, which their owners would drop before a long upload ends. */
+  private void renewValues() {
+    renewedMillis = context.getMonotonicMillis();
+    Map<Peer, ValueOffer.Builder> offersByOwner = new LinkedHashMap<>();
+    for (Transfer transfer : transfersByKey.values()) {
+      transfer.reportsByOwner.forEach(
+          (owner, report) -> {
+            if (report.pieceMask() == COMPLETE) {
+              offersByOwner
+                  .computeIfAbsent(owner, unused -> ValueOffer.newBuilder())
+                  .addEntries(createEntry(transfer));
+            }
+          });
+    }
+    offersByOwner.forEach(this::sendOffer);
   }
 
   private void recordReport(Peer sender, ValueOfferReply.Entry entry) {
@@ -232,6 +263,9 @@ public final class ValueUpload extends QuorumCall<Integer> {
         boolean wasQueued =
             nowMillis - sentMillis
                 > context.requester().getRoundTrip().getMeanMillis() * 9 / 8 + 20;
+        if (!wasQueued) {
+          timedOutOwnerKeys.clear();
+        }
         int pieceBytes = delivery.getData().size();
         windowBytes =
             Math.max(windowBytes + (wasQueued ? -pieceBytes : pieceBytes), MIN_WINDOW_BYTES);
@@ -242,6 +276,7 @@ public final class ValueUpload extends QuorumCall<Integer> {
   private void sendPieces() {
     while (!isClosed()
         && !isQueued()
+        && !isUplinkCongested()
         && hasWindowSpace()
         && (sendNewPiece() || sendMissingPiece())) {
       context.countEvent("value_pieces_sent");
@@ -250,16 +285,29 @@ public final class ValueUpload extends QuorumCall<Integer> {
 
   /** Returns whether a majority of some key's owners asks this upload to pause. */
   private boolean isQueued() {
-    return !queueingOwnerKeys.isEmpty()
+    return containsMajority(queueingOwnerKeys);
+  }
+
+  private boolean containsMajority(Set<ByteString> ownerKeys) {
+    return !ownerKeys.isEmpty()
         && Iterables.any(
             getTargets(),
             target ->
                 2
                         * Collections2.filter(
-                                target.getOwners(),
-                                owner -> queueingOwnerKeys.contains(owner.publicKey()))
+                                target.getOwners(), owner -> ownerKeys.contains(owner.publicKey()))
                             .size()
                     > target.getOwners().size());
+  }
+
+  /**
+   * Returns whether pieces time out at a majority while the transport still has one to send. The
+   * minimum rates of its connections to all owners may together exceed the uplink.
+   */
+  private boolean isUplinkCongested() {
+    return containsMajority(timedOutOwnerKeys)
+        && context.environment().network().getPendingBytes() >= LargeValues.MAX_PIECE_BYTES
+        && !sentMillisByDelivery.isEmpty();
   }
 
   /** An overdue piece is stuck at its owner, not in the uplink. */
@@ -344,8 +392,11 @@ public final class ValueUpload extends QuorumCall<Integer> {
             .setForward(forward);
     ValueOffer.Builder offer =
         ValueOffer.newBuilder().addEntries(createEntry(delivery.transfer()).setPiece(piece));
-    context.send(
-        delivery.owner(), Message.newBuilder().setRequestId(getRequestId()).setValueOffer(offer));
+    sendOffer(delivery.owner(), offer);
+  }
+
+  private void sendOffer(Peer owner, ValueOffer.Builder offer) {
+    context.send(owner, Message.newBuilder().setRequestId(getRequestId()).setValueOffer(offer));
   }
 
   /** Returns the time for a piece's two hops and the report, with one retransmission. */
