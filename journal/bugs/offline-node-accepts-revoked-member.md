@@ -12,9 +12,13 @@ A shorter outage falls under the bound of 60 s for a reachable node.
 
 **Cost.** Nine bytes in each DHT reply once anything is revoked. A new node serves members only after its first pull. After a long partition, a member may wait 2 s more for a lookup.
 
-**Limit.** With more than 7 machines, the three that answer first may all have been offline too. The periodic comparison then ends the credential, as it did before.
+**Larger networks.** With more than 7 machines, the three that answered first could all have been offline too, as after a regional outage; the simulator showed that with 4 of 12.
+A reply now says whether its sender is still catching up. One of the merged machines must have caught up, unless none such answers within 5 s of the others. A majority of all machines was no option,
+because no node knows them. After a restart of all of 7 or more machines, members therefore wait up to 5 s longer.
+
+**Limit.** Four machines that return together, and hear no other for 5 s, serve the member until their next comparison with the rest. So does any group that a partition cuts off.
 
 **A wrong guess.** That the DHT's exchanges reach another machine every 50 s. With 16 nodes on each of two machines, idle nodes ignored 174 of 19,800 requests.
 A node with siblings now pings other machines after 16 s without a reply from one.
 
-**Tests.** `returningNodeSendsNoRecordToRevokedMember`, `servesValidMemberAfterRestartOfAllNodesWithLostMinority` and `idleSiblingsKeepServingMembers` in `RevocationScenarioTest`.
+**Tests.** `returningNodeSendsNoRecordToRevokedMember`, `returningNodesServeNoRevokedMemberAfterMergingEachOther`, `servesValidMemberAfterRestartOfAllNodesWithLostMinority` and `idleSiblingsKeepServingMembers` in `RevocationScenarioTest`.

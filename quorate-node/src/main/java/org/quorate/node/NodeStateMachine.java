@@ -199,7 +199,8 @@ public final class NodeStateMachine implements MessageHandler {
             catchUp,
             credentialGate::getNewestSecretNumber,
             dht::listPeersByDistance);
-    dht.exchangeRevocationDigests(revocations::getDigest, revocationGossip::observeDigest);
+    dht.exchangeRevocationDigests(
+        revocations::getDigest, catchUp::isComplete, revocationGossip::observeDigest);
     dispatcher.addHandlers(revocationGossip.getHandlers());
   }
 

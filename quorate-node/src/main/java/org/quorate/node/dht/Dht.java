@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -57,7 +58,7 @@ public final class Dht implements PeerDirectory {
 
   /** Receives the digest of the revocations in each reply from another machine. */
   public interface DigestListener {
-    void observeDigest(long machineId, Peer peer, long digest);
+    void observeDigest(long machineId, Peer peer, long digest, boolean hasCaughtUp);
   }
 
   private final Environment environment;
@@ -88,7 +89,8 @@ public final class Dht implements PeerDirectory {
   private long machineId;
   private BiConsumer<Peer, Boolean> addressListener = (peer, hasLapsed) -> {};
   private LongSupplier revocationDigest = () -> 0;
-  private DigestListener digestListener = (peerMachineId, peer, digest) -> {};
+  private BooleanSupplier hasCaughtUp = () -> true;
+  private DigestListener digestListener = (peerMachineId, peer, digest, hasPeerCaughtUp) -> {};
   private long digestMillis;
   private long recentRoundTripMillis;
 
@@ -252,18 +254,22 @@ public final class Dht implements PeerDirectory {
     return clockSampler.hasMajority(total -> machineCount >= Shards.getQuorumSize(total));
   }
 
-  /** Makes replies carry {@code localDigest}, and passes those of peers to {@code listener}. */
-  public void exchangeRevocationDigests(LongSupplier localDigest, DigestListener listener) {
+  /** Makes replies carry the two local values, and passes those of peers to {@code listener}. */
+  public void exchangeRevocationDigests(
+      LongSupplier localDigest, BooleanSupplier isLocalComplete, DigestListener listener) {
+    hasCaughtUp = isLocalComplete;
     revocationDigest = localDigest;
     digestListener = listener;
   }
 
   /**
-   * Schedules a route lookup. Its replies carry clocks and digests of revocations, and in a small
-   * network only a route shows how many of them are a majority. Calls coalesce.
+   * Schedules a route lookup and a ping of the neighbors. The replies carry clocks and digests of
+   * revocations, and in a small network only a route shows how many of them are a majority. Calls
+   * coalesce.
    */
   public void seekMajority() {
     routeRefresh.scheduleIf(true);
+    horizonRefresh.scheduleIf(true);
   }
 
   /** Tells a co-owner if the source address of its datagrams has changed. */
@@ -501,6 +507,7 @@ public final class Dht implements PeerDirectory {
             .setSubtreeNodeCount(sizeEstimator.countSubtree(requester))
             .setWallClockMillis(environment.scheduler().getWallClockMillis())
             .setRevocationDigest(revocationDigest.getAsLong())
+            .setIsCatchingUp(!hasCaughtUp.getAsBoolean())
             .setIdFloorMillis(clock.getIdFloorMillis())
             .setTimestampBoundMillis(clock.getTimestampBoundMillis())
             .setHorizonMillis(clock.getHorizonMillis());
@@ -569,8 +576,14 @@ public final class Dht implements PeerDirectory {
         .pollDoubtedPeers(peer, reply.getWallClockMillis(), roundTripMillis)
         .forEach(this::resampleClock);
     if (peerMachineId != table.getOwnMachineId()) {
+      // A restart contacts all neighbors anyway. After an outage, one of them may have caught up.
+      horizonRefresh.scheduleIf(
+          reply.getIsCatchingUp()
+              && digestMillis != 0
+              && environment.getMonotonicMillis() - digestMillis > MAX_DIGEST_AGE_MILLIS);
       digestMillis = environment.getMonotonicMillis();
-      digestListener.observeDigest(peerMachineId, peer, reply.getRevocationDigest());
+      digestListener.observeDigest(
+          peerMachineId, peer, reply.getRevocationDigest(), !reply.getIsCatchingUp());
     }
     clock.raiseIdFloor(reply.getIdFloorMillis());
     clock.raiseHorizon(reply.getHorizonMillis());

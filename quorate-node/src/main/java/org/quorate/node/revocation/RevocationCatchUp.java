@@ -14,13 +14,19 @@ import org.quorate.protocol.runtime.Scheduler;
 /**
  * Tracks whether this node has merged the revocations of a majority of the machines since it was
  * last offline. A machine counts once it has reported the local digest, or after a pull from it.
+ *
+ * <p>Of 7 or more machines, that majority may have been offline together. One of them must
+ * therefore have caught up itself, unless no such machine answers, as after a restart of all nodes.
  */
 public final class RevocationCatchUp {
   /** This long with no reply is several missed exchanges, and less than the bound on gossip. */
   private static final long OFFLINE_MILLIS = 50_000;
 
+  /** How long machines that have caught up get to answer, after the others have. */
+  private static final long CAUGHT_UP_WAIT_MILLIS = 5_000;
+
   /** A node of {@code machineId} that has reported another digest than the local one. */
-  record Source(long machineId, Peer peer, long digest) {}
+  record Source(long machineId, Peer peer, long digest, boolean hasCaughtUp) {}
 
   private final Scheduler scheduler;
   private final RevocationTable table;
@@ -29,7 +35,9 @@ public final class RevocationCatchUp {
   private final Map<Long, Source> sourcesByMachine = new BoundedMap<>(Shards.OWNER_COUNT);
   private long replyMillis;
   private long replyWallMillis;
-  private boolean hasMergedMajority;
+  private long waitStartMillis;
+  private boolean hasMergedCaughtUpMachine;
+  private boolean isComplete;
 
   /** {@code isMajority} takes a number of machines that includes this node's. */
   public RevocationCatchUp(Scheduler scheduler, RevocationTable table, IntPredicate isMajority) {
@@ -48,16 +56,34 @@ public final class RevocationCatchUp {
     if (silentMillis > OFFLINE_MILLIS) {
       mergedMachineIds.clear();
       sourcesByMachine.clear();
-      hasMergedMajority = false;
+      hasMergedCaughtUpMachine = false;
+      isComplete = false;
     }
-    hasMergedMajority = hasMergedMajority || isMajority.test(mergedMachineIds.size() + 1);
-    return hasMergedMajority;
+    isComplete =
+        isComplete || (isMajority.test(mergedMachineIds.size() + 1) && !needsCaughtUpMachine());
+    return isComplete;
   }
 
-  /** Records the {@code digest} in a reply from another machine. */
-  void recordDigest(long machineId, Peer peer, long digest) {
-    if (!isComplete() && !mergedMachineIds.contains(machineId)) {
-      sourcesByMachine.putIfAbsent(machineId, new Source(machineId, peer, digest));
+  private boolean needsCaughtUpMachine() {
+    boolean isSmallNetwork = isMajority.test(Shards.getQuorumSize(Shards.OWNER_COUNT) - 1);
+    return !hasMergedCaughtUpMachine
+        && !isSmallNetwork
+        && (scheduler.getMonotonicMillis() - waitStartMillis < CAUGHT_UP_WAIT_MILLIS
+            || Iterables.any(sourcesByMachine.values(), Source::hasCaughtUp));
+  }
+
+  /** Records the digest in a reply from another machine. */
+  void recordDigest(Source source) {
+    if (!isComplete()) {
+      if (source.hasCaughtUp() || !isMajority.test(mergedMachineIds.size() + 1)) {
+        waitStartMillis = scheduler.getMonotonicMillis();
+      }
+      if (!isMerged(source)) {
+        sourcesByMachine.merge(
+            source.machineId(),
+            source,
+            (pending, next) -> next.hasCaughtUp() && !pending.hasCaughtUp() ? next : pending);
+      }
     }
     replyMillis = scheduler.getMonotonicMillis();
     replyWallMillis = scheduler.getWallClockMillis();
@@ -67,17 +93,31 @@ public final class RevocationCatchUp {
   @Nullable Source selectSource() {
     for (Source source : sourcesByMachine.values()) {
       if (source.digest() == table.getDigest()) {
-        mergedMachineIds.add(source.machineId());
+        recordMerge(source);
       }
     }
-    sourcesByMachine.keySet().removeAll(mergedMachineIds);
+    sourcesByMachine.values().removeIf(this::isMerged);
     return isComplete() ? null : Iterables.getFirst(sourcesByMachine.values(), null);
   }
 
   /** Ends the pull from {@code source}. It does not count if this node has been offline since. */
   void recordPull(Source source, boolean hasSucceeded) {
     if (sourcesByMachine.remove(source.machineId(), source) && hasSucceeded) {
+      recordMerge(source);
+    }
+  }
+
+  private void recordMerge(Source source) {
+    // The set is read only up to a majority.
+    if (mergedMachineIds.size() < Shards.OWNER_COUNT) {
       mergedMachineIds.add(source.machineId());
     }
+    hasMergedCaughtUpMachine |= source.hasCaughtUp();
+  }
+
+  private boolean isMerged(Source source) {
+    return (hasMergedCaughtUpMachine || !source.hasCaughtUp())
+        && (mergedMachineIds.contains(source.machineId())
+            || mergedMachineIds.size() >= Shards.OWNER_COUNT);
   }
 }

@@ -93,8 +93,8 @@ public final class RevocationGossip {
   }
 
   /** Handles the {@code digest} in a reply of {@code peer}, which runs on another machine. */
-  public void observeDigest(long peerMachineId, Peer peer, long digest) {
-    catchUp.recordDigest(peerMachineId, peer, digest);
+  public void observeDigest(long peerMachineId, Peer peer, long digest, boolean hasCaughtUp) {
+    catchUp.recordDigest(new RevocationCatchUp.Source(peerMachineId, peer, digest, hasCaughtUp));
     continueCatchUp();
   }
 

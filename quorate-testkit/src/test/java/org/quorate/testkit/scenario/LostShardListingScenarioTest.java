@@ -52,16 +52,7 @@ class LostShardListingScenarioTest extends ShardedScenario {
   /** Only a quorum's reply ends a shard's silence, so one of its calls must be sent. */
   @Test
   void servesShardAfterItsOwnSilenceWhileListingsArrive() {
-    startListings();
-    PageRequest healthyPage = createPageRequest(keyOwners);
-    retryListings(10);
-    assertThat(client.startPageRead(healthyPage).awaitResult()).as("first page").isPresent();
-    keyOwners.forEach(SimulatedNode::pause);
-    PendingResult<Optional<RecordPage>> unansweredPage = client.startPageRead(healthyPage);
-    while (!unansweredPage.isDone()) {
-      submitListingsAtFixedRate(1);
-    }
-    keyOwners.forEach(SimulatedNode::resume);
+    PageRequest healthyPage = silenceHealthyShard();
     submitListingsAtFixedRate(10);
 
     for (int sampleIndex = 0; sampleIndex < 5; sampleIndex++) {
@@ -75,6 +66,17 @@ class LostShardListingScenarioTest extends ShardedScenario {
 
   @Test
   void servesCallsThatWereQueuedDuringSilenceOfTheirShard() {
+    PageRequest healthyPage = silenceHealthyShard();
+
+    List<PendingResult<Optional<RecordPage>>> pages =
+        Stream.generate(() -> client.startPageRead(healthyPage)).limit(10).toList();
+    submitListingsAtFixedRate(10);
+
+    assertThat(pages).allSatisfy(page -> assertThat(page.awaitResult()).isPresent());
+  }
+
+  /** Returns a page of a shard that answers again, and that the client still takes for silent. */
+  private PageRequest silenceHealthyShard() {
     startListings();
     PageRequest healthyPage = createPageRequest(keyOwners);
     retryListings(10);
@@ -85,12 +87,7 @@ class LostShardListingScenarioTest extends ShardedScenario {
       submitListingsAtFixedRate(1);
     }
     keyOwners.forEach(SimulatedNode::resume);
-
-    List<PendingResult<Optional<RecordPage>>> pages =
-        Stream.generate(() -> client.startPageRead(healthyPage)).limit(10).toList();
-    submitListingsAtFixedRate(10);
-
-    assertThat(pages).allSatisfy(page -> assertThat(page.awaitResult()).isPresent());
+    return healthyPage;
   }
 
   private void submitListingsAtFixedRate(int seconds) {

@@ -123,6 +123,61 @@ class RevocationScenarioTest extends Scenario {
     assertThat(replies).isEmpty();
   }
 
+  /** Four machines return together, and hear from each other before any other. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningNodesServeNoRevokedMemberAfterMergingEachOther(boolean isRestarted) {
+    startCluster(12);
+    List<SimulatedNode> returning = List.copyOf(cluster.getNodes().subList(8, 12));
+    returning.forEach(isRestarted ? SimulatedNode::crash : SimulatedNode::pause);
+    revokeSubjects(nodeA, List.of("ada"));
+    runSeconds(REVOCATION_BOUND_SECONDS);
+    SimulatedClient member = cluster.addClient(createMember("ada", ISSUED_MILLIS));
+    List<Envelope> replies = watchMessages(Messages.matchRecipients(member));
+    SimulatedNode[] others = cluster.getNodes().subList(0, 8).toArray(SimulatedNode[]::new);
+    dropMessages(Messages.matchSenders(others));
+
+    returning.forEach(isRestarted ? SimulatedNode::start : SimulatedNode::resume);
+    for (int index = 0; index < 8; index++) {
+      sendRouteRequests(member, returning);
+      cluster.runFor(Duration.ofMillis(500));
+    }
+
+    assertThat(replies).isEmpty();
+    removeNetworkFaults();
+    waitUntil(
+        () -> {
+          sendRouteRequests(member, returning);
+          cluster.runFor(Duration.ofMillis(500));
+          return replies.stream().map(Envelope::sender).distinct().count() >= returning.size();
+        });
+    assertThat(replies).allMatch(envelope -> envelope.message().hasCredentialRejection());
+  }
+
+  @Test
+  void servesValidMemberAfterRestartOfAllNodesOfLargeNetworkWithLostMinority() {
+    startCluster(9);
+    List<SimulatedNode> lostOwners = List.copyOf(cluster.getOwners(KEY).subList(0, 3));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.getNodes().stream()
+        .filter(node -> !lostOwners.contains(node))
+        .forEach(SimulatedNode::start);
+    runSeconds(SETTLE_BOUND.toSeconds());
+
+    SimulatedClient member = cluster.addClient(createMember("bo", ISSUED_MILLIS));
+
+    assertThat(member.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(1, "10"));
+  }
+
+  private static void sendRouteRequests(SimulatedClient client, List<SimulatedNode> nodes) {
+    Message.Builder request =
+        Message.newBuilder().setRequestId(1).setRouteRequest(RouteRequest.getDefaultInstance());
+    client.execute(
+        () ->
+            nodes.forEach(
+                node -> client.getSession().getContext().send(node.getHost().getPeer(), request)));
+  }
+
   @Test
   @Tag("slow")
   void idleSiblingsKeepServingMembers() {
