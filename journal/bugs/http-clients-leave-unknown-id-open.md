@@ -11,5 +11,6 @@
 **Cost.** One request for each such ID. A retry over 20 s later usually gets `aborted`, as over UDP. Unlike there, the resolution also aborts a retry that another client is running.
 
 **Limit.** 4,096 IDs for each client. IDs of a lost shard take turns with the others in 16 slots, or 1 in a browser, for 5 s each.
+By the code, a retry that throws, as for a proxy's 413, also cancels the resolution.
 
 **Tests.** `UnknownIdTest` and `unknown-id.test.ts`.

@@ -20,7 +20,8 @@ An offset for each URL was rejected, because a load balancer hides several gatew
 
 **No deadline.** A `PUT` that a proxy has held for a minute has the same bytes as one that is sent a minute later. Both may be refused, and the ID dates them, since it precedes its request.
 Without `deadline_ms`, a gateway therefore only resolves an ID that is over 25 s old (`RequestWithoutDeadlineTest`, `GatewayFaultTest#delayedRequestWithoutDeadlineDoesNotCommit`).
-A program that keeps an unused ID for longer gets 409 `aborted`, and needs a new ID or a deadline. A required `deadline_ms` would have broken every such program.
+A program that keeps an unused ID for longer gets 409 `aborted`, and needs a new ID or a deadline. One whose UUID library has a clock that is over 25 s slow gets that for every ID.
+A required `deadline_ms` would have broken every such program.
 
 **Left.** `POST /v1/transactions` has no ID, and so no date. An ID from a UUID library with a fast clock also stays usable for longer, by that clock's error.
 The gateway sees the same bytes for a delayed `POST` and a new one, so it can only refuse all of them. That was built, as a required `deadline_ms`: the recorded requests of

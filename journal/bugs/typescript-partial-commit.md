@@ -13,11 +13,13 @@ any later awaited read let the unawaited ones finish. The rejection of a nested 
 waits again. An unawaited read is therefore still pending when the function returns after a later one. `Promise.all`
 works as before. A nested call voids the execution, whether or not it is awaited or caught.
 
-**Callbacks that wait for something else.** Such a callback wrote after the commit was sent. Node's promise hooks do show a pending promise that nothing awaits. The client now waits for those
-for up to 2 s, and commits nothing if one uses the transaction or rejects. Refusing at once would break a function that only starts an upload of its log.
+**What is left.** If an unawaited callback waits for something else, and writes or throws only after the commit was sent, the function's other writes commit. Its late read, write or `decline` throws.
 
-**What is left.** A callback that takes longer, that has a `then` or a `catch`, that a timer or an event starts, or that runs in a browser. Its late read, write or `decline` throws.
-A probe with those hooks counted what is pending when a function returns:
+**Failed attempt.** Node's promise hooks show a pending promise that nothing awaits. A client that waited for those for up to 2 s caught a `forEach(async …)` that wrote after 500 ms.
+An independent, model-run test then showed that a fully awaited `fetch` with a body or a redirect leaves such a promise too, as do a `CompressionStream` and the client's own read of many keys.
+Those correct functions took 2.1 s in place of 0.1 s, ended as unknown with a short timeout, and 4 of 12 concurrent ones starved. It also missed a callback that started a second one. The wait was removed.
+
+A probe with the hooks counted what is pending when a function returns:
 
 | Function | Correct | Pending promises |
 |---|---|---|
@@ -29,7 +31,7 @@ A probe with those hooks counted what is pending when a function returns:
 Refusing every pending promise thus breaks the first two, and misses the last. In a browser, the library sees nothing of the callback before the commit.
 There the wrong function and the same one without its callback have equal histories, so the only safe ending refuses every function.
 
-**Cost.** One task of the event loop for each concurrent read after the first. On Node.js, a function that leaves an unawaited promise pending commits up to 2 s later, and fails if that promise rejects meanwhile.
+**Cost.** One task of the event loop for each concurrent read after the first.
 
-**Tests.** In `client.test.ts`: "commits nothing if an unawaited read precedes awaited ones", "commits nothing after a nested transaction that it has not awaited" and
-"commits nothing if an unawaited callback writes after another call". The known bug is "commits nothing if an unawaited callback outlasts its read and the function".
+**Tests.** In `client.test.ts`: "commits nothing if an unawaited read precedes awaited ones" and "commits nothing after a nested transaction that it has not awaited".
+The known bug is "commits nothing if an unawaited callback outlasts its read and the function".

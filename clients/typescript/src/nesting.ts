@@ -1,18 +1,11 @@
 // The asynchronous context of a transaction function. It reveals a transaction inside the function,
-// which each rerun would commit again, the promises that a stale read can reject, and the callbacks
-// that the function has not awaited.
+// which each rerun would commit again, and the promises that a stale read can reject.
 
 const NESTED_MESSAGE = "a transaction function cannot start another transaction";
 
 /** Absent in browsers, which cannot tell a nested call from a concurrent one. */
 const scopes = createStorage();
 const promiseHooks = globalThis.process?.getBuiltinModule?.("node:v8").promiseHooks;
-
-/** A function that leaves a promise pending on purpose commits this much later. */
-const MAX_CALLBACK_WAIT_MS = 2_000;
-
-/** Code outside a scope may settle or await its promises. */
-const scopesByUnobservedPromise = new WeakMap<Promise<unknown>, FunctionScope>();
 
 let callCount = 0;
 /** The highest number, in order of their starts, of the calls that may have committed. */
@@ -30,20 +23,8 @@ function createStorage() {
 function installHooks(): () => void {
   try {
     const remove = promiseHooks?.createHook({
-      init: (promise, parent) => {
-        const scope = scopes?.getStore();
-        scope?.pendingPromises?.add(promise);
-        if (parent) {
-          scopesByUnobservedPromise.get(parent)?.unobservedPromises.delete(parent);
-        } else if (scope?.pendingPromises) {
-          scope.unobservedPromises.add(promise);
-          scopesByUnobservedPromise.set(promise, scope);
-        }
-      },
-      settled: (promise) => {
-        scopes?.getStore()?.pendingPromises?.delete(promise);
-        scopesByUnobservedPromise.get(promise)?.unobservedPromises.delete(promise);
-      },
+      init: (promise) => void scopes?.getStore()?.pendingPromises?.add(promise),
+      settled: (promise) => void scopes?.getStore()?.pendingPromises?.delete(promise),
     });
     return () => remove?.();
   } catch {
@@ -71,8 +52,6 @@ export async function runUnnested<T extends { outcome: string }>(call: () => Pro
 export class FunctionScope {
   /** The unsettled promises that the execution has created. Absent unless it is running. */
   pendingPromises: Set<Promise<unknown>> | undefined;
-  /** Those that nothing awaits and no `then` has created, as of a callback of `forEach(async ...)`. */
-  readonly unobservedPromises = new Set<Promise<unknown>>();
   hasNestedCall = false;
   /** Whether the function, once it has ended, is safe to run again. */
   canRerun = true;
@@ -90,30 +69,12 @@ export class FunctionScope {
       }
     } finally {
       this.pendingPromises = undefined;
-      this.unobservedPromises.clear();
       if (--runningCount === 0) {
         removeHooks();
       }
       // A call that both started and ended meanwhile may be the function's own.
       this.canRerun = scopes !== undefined || latestCommittedCall <= earlierCallCount;
     }
-  }
-
-  /**
-   * Waits for the callbacks that the function has not awaited, which may still use the transaction.
-   * Rejects if one of them does.
-   */
-  waitForCallbacks(): Promise<unknown> | undefined {
-    const promises = [...this.unobservedPromises];
-    if (promises.length === 0) {
-      return undefined;
-    }
-    return new Promise((resolve, reject) => {
-      const timer = setTimeout(resolve, MAX_CALLBACK_WAIT_MS);
-      void Promise.all(promises)
-        .then(resolve, reject)
-        .then(() => clearTimeout(timer));
-    });
   }
 
   /**

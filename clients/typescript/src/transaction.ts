@@ -137,11 +137,6 @@ export class Execution implements Transaction {
       // The rejection of one read may have ended a wait for several. The rerun is checked instead.
       return;
     }
-    if (!this.#hasUnawaitedCall && !this.#isStale && this.#declineDetail === undefined) {
-      await this.#scope.waitForCallbacks()?.catch((cause) => {
-        throw new Error(UNAWAITED_MESSAGE, { cause });
-      });
-    }
     this.#checkAwaited();
   }
 

@@ -172,22 +172,6 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     assert.deepEqual(await readValues("rake", "fee"), [null, null]);
   });
 
-  for (const ending of ["writes", "throws"]) {
-    test(`commits nothing if an unawaited callback ${ending} after another call`, async () => {
-      const result = network.createClient().runTransaction((transaction) => {
-        ["trowel"].forEach(async (tool) => {
-          await sleep(500);
-          assert.equal(ending, "writes");
-          transaction.put(tool, "ada");
-        });
-        transaction.put("trowel/fee", "40");
-      });
-
-      await assert.rejects(result, /await each/);
-      assert.deepEqual(await readValues("trowel", "trowel/fee"), [null, null]);
-    });
-  }
-
   test("commits a function whose unawaited callbacks do not use the transaction", async () => {
     const result = await network.createClient().runTransaction(async (transaction) => {
       void (async () => await sleep(20))();
