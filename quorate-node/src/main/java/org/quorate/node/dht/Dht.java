@@ -577,10 +577,7 @@ public final class Dht implements PeerDirectory {
         .forEach(this::resampleClock);
     if (peerMachineId != table.getOwnMachineId()) {
       // A restart contacts all neighbors anyway. After an outage, one of them may have caught up.
-      horizonRefresh.scheduleIf(
-          reply.getIsCatchingUp()
-              && digestMillis != 0
-              && environment.getMonotonicMillis() - digestMillis > MAX_DIGEST_AGE_MILLIS);
+      horizonRefresh.scheduleIf(reply.getIsCatchingUp() && digestMillis != 0 && hasOldDigest());
       digestMillis = environment.getMonotonicMillis();
       digestListener.observeDigest(
           peerMachineId, peer, reply.getRevocationDigest(), !reply.getIsCatchingUp());
@@ -678,9 +675,13 @@ public final class Dht implements PeerDirectory {
         && table.listOtherMachines(Entry::isEligible).size() < grownOwnerCount;
   }
 
+  private boolean hasOldDigest() {
+    return environment.getMonotonicMillis() - digestMillis > MAX_DIGEST_AGE_MILLIS;
+  }
+
   private void runChecks() {
     sampleClock();
-    if (environment.getMonotonicMillis() - digestMillis > MAX_DIGEST_AGE_MILLIS
+    if (hasOldDigest()
         && Iterables.any(
             table.getEntries(), entry -> entry.getMachineId() == table.getOwnMachineId())) {
       pingOtherMachines();
