@@ -45,16 +45,11 @@ Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These ol
 
 ## Restores, revivals and gateways
 
-- `recover` expires commits with a lost write before the shard opens. If the lost majority then returns and is kept, intact commits stay expired.
-- After `--keep`, a later write of the kept branch may pass for the discarded branch's first write, so an ID in a healthy shard could stay committed with no write.
 - A gateway committed nothing for 200 s after two unrelated revivals, for 50 s after a second restore, and for 22 s after nodes had swapped addresses; one run each.
-- In one run, a refused transaction's append appeared after a later revival, probably from a former owner's copy.
-- A revival's list omitted nine half-applied transactions, probably because later writes had replaced their keys.
 - After a restore, a revival and an import, two retried IDs were refused although their effects had been imported.
 - An import confirms revocations at one shard's quorum, so a restored network of many nodes may accept a revoked member for the 60 s that any revocation may take.
   That excludes the revocations of the export that `init --restore` was given.
 - A modified member held a lock for 32.7 s with progress messages, in one simulated run.
-- Two revivals of several shards leave one pair of branches for each shard. Each `recover --keep` but the last exited with 1 in one run, and nothing keeps the operator from mixing both histories.
 - A tester recalls that Btrfs before Linux 6.17 loses a birth time in a power cut. A time of 0 counts as unknown; any other would make the store count as restored, so that its node waits.
 - A gateway's 403 for its `Host` ends a Java watch for good, although another gateway would serve it.
 - A gateway's live heap rose by about 10 kB for each watching member that made a few calls, in runs that were too short to show a bound.

@@ -41,7 +41,8 @@ The check was a part of the list, which asks single nodes for recent commits. It
 **Their cost.** A revived shard stays closed until every other shard has a quorum or is revived too. For one retention period after an upgrade, a revival or a move with `--keep-invites` expires every earlier ID.
 `--keep` expires overwritten commits. A retry or a resolution of a committed ID takes one more round trip, and is unknown without a quorum. `recover` reads all receipts twice, which was not timed.
 
-An ID stays expired if the lost chain returns after the check and is kept. That answer is true, and no retry applies twice.
+An ID stays expired if the lost chain returns after the check and is kept. That answer is true, and no retry applies twice (`idThatCheckHasExpiredAppliesOnceInKeptLostChain`).
+The expiry has to precede the opening, and the lost chain can return between them.
 A commit that has lost only other writes stays committed, and is [listed](revival-half-applies.md).
 
 `RandomRevivalTest` asserts that each committed ID has its first write, and that no ID with that write is expired for it.

@@ -23,6 +23,9 @@ it holds a commit. The shard therefore waits until an operator, who has been sho
 [takes the writes in flight](../revival-settlement.md) before it opens, and the command lists commits whatever the age of their ID. Owners that return set their records aside, so the missing
 writes of both cases can be read and imported. A [lock break](../lost-breaks.md) now survives with any change that follows it.
 
+One run's list omitted nine half-applied transactions. The simulator shows such an omission if the outcome is lost and the surviving keys have changed again
+(`RevivalSettlementScenarioTest#reportsOmissionOfCommit...`). No survivor then stores anything of that commit, and the list says so. It also names the time at which it starts.
+
 An ID whose first write is lost is [expired](announced-commit-revived-without-writes.md).
 
 Two leads of a design review concerned proposals of earlier releases, which carry their writes. One shard's `COMMIT` ended the delivery to all others, so a revived shard never got

@@ -142,7 +142,7 @@ public final class Records {
                   lock.isShared() ? record.getBrokenLocksList() : ImmutableList.of()));
     }
     if (!lock.getChange().hasReplace()) {
-      next.clearWriter();
+      next.clearWriter().setUpdater(lock.getAttemptId());
       return (canUpdate(record, lock.getChange())
               ? next.setValue(computeUpdatedValue(record, lock.getChange()))
               : next)
@@ -154,6 +154,7 @@ public final class Records {
         record.getVersion());
     Change.Replace replace = lock.getChange().getReplace();
     next.setWriter(lock.getAttemptId())
+        .clearUpdater()
         .setVersion(Math.max(replace.getExpectedVersion() + 1, replace.getNewVersion()));
     if (replace.hasValue()) {
       next.setValue(replace.getValue());
@@ -178,6 +179,7 @@ public final class Records {
             .compare(record.getVersion(), other.getVersion())
             .compare(record.getTimestamp(), other.getTimestamp())
             .compare(record.getWriter(), other.getWriter())
+            .compare(record.getUpdater(), other.getUpdater())
             .compare(
                 record.getBrokenLocksList(), other.getBrokenLocksList(), BrokenLocks.LIST_ORDER)
             .compareFalseFirst(record.hasValue(), other.hasValue())
@@ -231,6 +233,11 @@ public final class Records {
   /** Returns whether {@code decision} is a COMMIT whose receipt does not abort its ID. */
   public static boolean commitsTransaction(Decision decision) {
     return isCommit(decision) && !decision.getReceipt().getAborted();
+  }
+
+  /** Returns the attempt that committed the version of {@code record}, or 0 if it is unknown. */
+  public static long getAttemptId(Record record) {
+    return record.getWriter() != 0 ? record.getWriter() : record.getUpdater();
   }
 
   /** Returns the highest timestamp of {@code records}, or 0. */

@@ -21,8 +21,9 @@ public record InDoubtList(
     Set<TransactionId> lostWriteIds,
     Set<String> omissions) {
   /**
-   * What survives of one transaction. A record does not name its last guarded update, so if several
-   * transactions share that timestamp, such keys form an entry with all of their IDs.
+   * What survives of one transaction. A record of an earlier release does not name its last guarded
+   * update, so if several transactions share that timestamp, such keys form an entry with all of
+   * their IDs.
    *
    * @param keys the keys that still show it; a tombstone has a hashed key
    */

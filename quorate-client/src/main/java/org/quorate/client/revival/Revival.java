@@ -38,20 +38,25 @@ public final class Revival {
   private int pendingCount;
   private Result stepResult = Result.DONE;
 
-  private Revival(PeerContext context, RevivalPlan plan, Consumer<Result> callback) {
+  private Revival(
+      PeerContext context, RevivalPlan plan, long revivalId, Consumer<Result> callback) {
     this.context = context;
     this.plan = plan;
-    Route.Builder revived =
-        plan.configuration().getRoute().toBuilder()
-            .addRevivalIds(RevivalIds.createId(context.environment()));
+    Route.Builder revived = plan.configuration().getRoute().toBuilder().addRevivalIds(revivalId);
     this.configuration = plan.configuration().toBuilder().setRoute(revived).build();
     this.callback = callback;
   }
 
   /** Passes DONE once the revived configuration is active, or else the reason why it is not. */
   public static void reviveShard(PeerContext context, RevivalPlan plan, Consumer<Result> callback) {
+    reviveShard(context, plan, RevivalIds.createId(context.environment()), callback);
+  }
+
+  /** Like the other overload, for one of the shards that a command revives together. */
+  static void reviveShard(
+      PeerContext context, RevivalPlan plan, long revivalId, Consumer<Result> callback) {
     if (plan.isNetworkKnown()) {
-      new Revival(context, plan, callback).startStep(Step.CHECK);
+      new Revival(context, plan, revivalId, callback).startStep(Step.CHECK);
     } else {
       context.schedule(0, () -> callback.accept(Result.NETWORK_UNKNOWN));
     }

@@ -5,10 +5,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import org.quorate.protocol.routing.RevivalIds;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.ReviveReply.Result;
 
-/** Runs the {@link Revival}s of several shards at once, because each mostly awaits timeouts. */
+/**
+ * Runs the {@link Revival}s of several shards at once, because each mostly awaits timeouts. They
+ * share one ID, so that a conflict keeps or discards them together.
+ */
 public final class RevivalBatch {
   /** Below the number of merges that one node tracks, because one node may own every shard. */
   private static final int MAX_PARALLEL_COUNT = 64;
@@ -17,6 +21,7 @@ public final class RevivalBatch {
   private final List<RevivalPlan> plans;
   private final Consumer<List<Result>> callback;
   private final List<Result> results;
+  private final long revivalId;
   private int startedCount;
   private int finishedCount;
 
@@ -24,6 +29,7 @@ public final class RevivalBatch {
       PeerContext context, List<RevivalPlan> plans, Consumer<List<Result>> callback) {
     this.context = context;
     this.plans = plans;
+    this.revivalId = RevivalIds.createId(context.environment());
     this.callback = callback;
     this.results = new ArrayList<>(Collections.nCopies(plans.size(), Result.PENDING));
   }
@@ -40,6 +46,7 @@ public final class RevivalBatch {
       Revival.reviveShard(
           context,
           plans.get(index),
+          revivalId,
           result -> {
             results.set(index, result);
             finishedCount++;

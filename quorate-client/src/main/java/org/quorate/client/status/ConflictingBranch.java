@@ -4,9 +4,11 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -32,16 +34,33 @@ public record ConflictingBranch(ShardRoute route, List<Peer> holders) {
   /**
    * Returns whether keeping {@code branchName} keeps this branch. The shards of one chain have
    * different names if they have resumed since they split, and are kept together against a rival
-   * that overlaps both.
+   * that overlaps both. So are the shards of one revival.
    */
   public boolean isKeptWith(String branchName, List<ConflictingBranch> branches) {
     for (ConflictingBranch named :
         Iterables.filter(branches, branch -> branch.getName().equals(branchName))) {
-      if (named.equals(this) || Iterables.any(branches, rival -> sharesDivergence(named, rival))) {
+      if (named.equals(this)
+          || sharesRevival(named, branches)
+          || Iterables.any(branches, rival -> sharesDivergence(named, rival))) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether this branch and {@code other} list a revival that none of their rivals does.
+   */
+  private boolean sharesRevival(ConflictingBranch other, List<ConflictingBranch> branches) {
+    Set<Long> sharedIds = new HashSet<>(route.wire().getRevivalIdsList());
+    sharedIds.retainAll(other.route.wire().getRevivalIdsList());
+    for (ConflictingBranch rival : branches) {
+      if (Branches.isConflict(rival.route.wire(), route.wire())
+          || Branches.isConflict(rival.route.wire(), other.route.wire())) {
+        sharedIds.removeAll(rival.route.wire().getRevivalIdsList());
+      }
+    }
+    return !sharedIds.isEmpty();
   }
 
   private boolean sharesDivergence(ConflictingBranch other, ConflictingBranch rival) {

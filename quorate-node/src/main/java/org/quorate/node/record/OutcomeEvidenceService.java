@@ -57,17 +57,13 @@ final class OutcomeEvidenceService {
 
   private @Nullable Decision findDecision(LiveRow row, OutcomeEvidenceRequest request) {
     Record record = row.getRecord();
-    Decision cached = context.recentDecisions().get(request.getAttemptId());
-    // After a guarded update, only the timestamp identifies the attempt, and another may share it.
-    if (record.getWriter() == request.getAttemptId()
-        || (cached == null
-            && record.getWriter() == 0
-            && record.getTimestamp() == request.getCommitTimestamp())) {
+    // A timestamp proves nothing, because the rival of an abandoned attempt may have the same one.
+    if (Records.getAttemptId(record) == request.getAttemptId()) {
       return Records.createCommit(record.getTimestamp());
     }
     RecordLock lock = row.getLock(request.getAttemptId());
     return lock != null && lock.isCommitted()
         ? Records.createCommit(lock.getCommitTimestamp())
-        : cached;
+        : context.recentDecisions().get(request.getAttemptId());
   }
 }

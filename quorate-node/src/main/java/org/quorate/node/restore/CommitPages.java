@@ -121,7 +121,8 @@ final class CommitPages {
       return;
     }
     if (!isReceipt) {
-      addEntry(ByteString.EMPTY, record.getKey(), record.getTimestamp(), record.getWriter());
+      addEntry(
+          ByteString.EMPTY, record.getKey(), record.getTimestamp(), Records.getAttemptId(record));
       return;
     }
     Receipt receipt = NodeStore.parseValue(Receipt.parser(), record.getValue());

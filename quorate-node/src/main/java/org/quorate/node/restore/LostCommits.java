@@ -17,6 +17,7 @@ import org.quorate.node.state.Region;
 import org.quorate.node.state.RowStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.RecordLock;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.AbortedReceipts;
 import org.quorate.protocol.wire.CommitListReply;
@@ -76,7 +77,7 @@ final class LostCommits {
     long receiptPosition = Keys.computePosition(Keys.getReceiptKey(commit.getTransactionId()));
     return replica.getConfiguration().getPendingRevival().hasKeptRoute()
             && !Shards.containsPosition(replica.getShard(), receiptPosition)
-        ? record.getWriter() == commit.getAttemptId()
+        ? Records.getAttemptId(record) == commit.getAttemptId()
         : record.getTimestamp() >= commit.getTimestamp();
   }
 

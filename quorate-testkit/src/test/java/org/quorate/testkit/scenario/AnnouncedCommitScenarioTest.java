@@ -8,8 +8,10 @@ import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,8 @@ import org.quorate.api.TransactionResult;
 import org.quorate.client.revival.InDoubtList;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.revival.RevivalReport;
+import org.quorate.client.status.ConflictingBranch;
+import org.quorate.client.status.NetworkStatus;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Keys;
@@ -411,6 +415,38 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
                 .map(entry -> RecordCodec.decodeRecord(entry.getKey(), entry.getValue())))
         .filteredOn(receipt -> receipt.getVersion() == 2)
         .hasSize(5_000);
+  }
+
+  /** The lost owners return between the check and the opening, and the operator keeps them. */
+  @Test
+  void idThatCheckHasExpiredAppliesOnceInKeptLostChain() {
+    Call call = loseWriteOfRemoteId();
+    MessageRule openings = dropMessages(matchStep(ReviveRequest.Step.FINISH));
+    SimulatedClient operator = cluster.addClient();
+    operator.startRecovery();
+    cluster.waitUntil(() -> openings.getMatchCount() > 0, Duration.ofMinutes(2));
+    operator.crash();
+    openings.remove();
+    keyOwners.subList(0, 4).forEach(SimulatedNode::start);
+    runSeconds(60);
+
+    operator = cluster.addClient();
+    NetworkStatus status = operator.getNetworkStatus();
+    Set<RevivalPlan> plans = new LinkedHashSet<>();
+    for (ConflictingBranch branch : status.findConflictingBranches()) {
+      if (!branch.route().wire().hasLostEpoch()) {
+        plans.addAll(RevivalPlan.createKeepingPlans(status, branch.getName()));
+      }
+    }
+    for (RevivalPlan plan : plans) {
+      assertThat(operator.startRevival(plan).awaitResult()).isEqualTo(ReviveReply.Result.DONE);
+    }
+
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "7");
+    assertCommitted(startCommit(createBlindPut("8")));
+    assertThat(startCommit(addClient(), call.id(), createBlindPut("7")).awaitResult())
+        .isInstanceOf(TransactionResult.Expired.class);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "8");
   }
 
   /** The survivors have a later version of the key, as another branch would have written it. */

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,6 +25,7 @@ import org.quorate.client.revival.InDoubtList;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Record;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -83,6 +85,60 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
     assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "rival");
+  }
+
+  /** The record is dated ahead, so both appends get the timestamp that follows it. */
+  @Test
+  void rivalAppendWithSameTimestampProvesNoCommit() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    Record record = getStoredRecord(nodeA, KEY);
+    installRecords(
+        List.of(
+            record.toBuilder()
+                .setVersion(2)
+                .setTimestamp(record.getTimestamp() + TimeUnit.MINUTES.toMicros(30))
+                .build()));
+    SimulatedNode survivor = decisionOwners.get(0);
+    List<SimulatedNode> lostOwners = decisionOwners.subList(1, 7);
+    SimulatedClient client = addClient();
+    Call call =
+        startMinorityAccept(
+            client,
+            createRemoteId(client),
+            TransactionRequest.newBuilder().append(KEY, "a").append(otherKey, "a").build(),
+            List.of(survivor),
+            lostOwners);
+    long timestamp =
+        NodeState.listStoredRows(survivor, NodeStore.Table.REGISTERS, getReceiptKey(call.id()))
+            .get(0)
+            .getRegisters(0)
+            .getAccepted()
+            .getCommitTimestamp();
+    survivor.crash();
+    removeNetworkFaults();
+    dropMessages(Messages.ELECTION.and(matchRecipients(decisionOwners)));
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    awaitLocks(KEY, 0, keyOwners.toArray(SimulatedNode[]::new));
+    SimulatedClient rival = addClient();
+    assertCommitted(
+        startCommit(
+            rival,
+            createIdInShardOf(rival, KEY),
+            TransactionRequest.newBuilder().append(KEY, "b").build()));
+    waitUntil(() -> getStoredRecord(nodeA, KEY).getTimestamp() == timestamp);
+    lostOwners.forEach(SimulatedNode::crash);
+    removeNetworkFaults();
+    restartOwners(keyOwners);
+    restartOwners(otherOwners);
+    survivor.start();
+    runSeconds(15);
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "10b", otherKey, "10"));
+    assertThat(cluster.sumCounters()).containsKey("unproven_commits_abandoned");
   }
 
   /** The restored stores have forgotten their votes for the abort. */
@@ -284,9 +340,18 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
       TransactionId id,
       List<SimulatedNode> acceptors,
       List<SimulatedNode> others) {
+    return startMinorityAccept(client, id, createBlindPut("7"), acceptors, others);
+  }
+
+  private Call startMinorityAccept(
+      SimulatedClient client,
+      TransactionId id,
+      TransactionRequest request,
+      List<SimulatedNode> acceptors,
+      List<SimulatedNode> others) {
     dropMessages(Messages.RECOVERY);
     dropMessages(matchSenders(client).and(Messages.REGISTER_REQUEST).and(matchRecipients(others)));
-    Call call = startCommit(client, id, createBlindPut("7"));
+    Call call = startCommit(client, id, request);
     waitUntil(() -> acceptors.stream().allMatch(node -> hasOnlyAccepted(node, id)));
     client.crash();
     runSeconds(1);
