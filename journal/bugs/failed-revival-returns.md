@@ -54,9 +54,17 @@ therefore opens the shard, also after a pause, although the command has failed.
 **Fixed: the report.** The command said that the shard "stays closed" in that case. It now calls the result unknown, names the owner, and says to start no lost owner until a second run
 has reached that node or its directory is erased (`UnopenedRevivalScenarioTest#replyToLastRequestIsLost` checks the text).
 
-**Built, and not kept: a conflict with a lost chain that has resumed since.** An opened route kept its lost epoch and the time of its merge, every resumption got a time, and a later resumption of the lost
-chain was a conflict. In `replyToLastRequestIsLost` the conflict appeared, but `--keep` found no copy of the lost branch. Two of the other scenarios in 30 classes failed too: a row of an abandoned revival entered the earlier
-generation (`RevivedStagingScenarioTest`), and a revival was refused (`RevivedAcceptScenarioTest`). None of the three was diagnosed, so the idea is not ruled out.
-It also stops a serving shard for owners that have resumed without a commit, and does not cover a majority that was only cut off.
+**Fixed: a lost chain that has resumed since.** An opened route keeps its lost epoch and the time of its merge, and every route has the time of its latest resumption.
+A later resumption of the lost epoch, or of a successor, is a conflict: both chains stop and keep their records. The first attempt failed three scenarios:
 
-**Open conditions.** The command's result is unknown because its last request, which opens the shard, gets no reply. The lost owners then return and commit. If the new owner opens the shard before it hears of them, those commits are set aside.
+| Scenario | Cause | Fix |
+|---|---|---|
+| `replyToLastRequestIsLost`: `--keep` found no copy of the lost branch | The revival's owner answered heartbeats for every role of generation 0 with `ROLE_RETIRED`, so the resumed owners retired | It reports a role of an earlier generation as absent. Only the route, which can conflict, retires that role |
+| `RevivedStagingScenarioTest`: a row of the revival entered the earlier generation | A source of the revival had staged such rows. When their route became a rival, its fenced replica of the lost chain counted as proof that the rows were the chosen chain's | Only a replica of the rival's generation or a later one protects them |
+| `RevivedAcceptScenarioTest`: a revival was refused | Not reproduced. That attempt put the time into each resumption, which is a part of the branch's name | |
+
+The cost is an outage: lost owners that resume behind a partition stop the revived shard on contact, even if they have committed nothing. A route grows by 8 bytes after a resumption, and by about 12 after a revival.
+The rule is not modelled. Tests: `ReturningOwnersScenarioTest#openedRevivalSetsNoCommitOfResumedOwnersAside` and `RevivalIdsTest`.
+
+**What is not covered.** A majority that was only cut off needs no resumption, and is the second case of [revival-half-applies](revival-half-applies.md). Owners whose clocks are behind by more than the time
+since the revival pass for a chain that resumed before it. Without the times, one returning owner or a client's cached route would stop every shard that was revived from an older backup.

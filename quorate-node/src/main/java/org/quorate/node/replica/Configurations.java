@@ -37,7 +37,9 @@ public final class Configurations {
       Route route =
           resumption == null
               ? configuration.getRoute()
-              : Branches.addResumption(configuration.getRoute(), resumption);
+              : Branches.addResumption(configuration.getRoute(), resumption).toBuilder()
+                  .setResumptionMillis(nowMillis)
+                  .build();
       successors.addConfigurations(
           configuration.toBuilder()
               .setRoute(route)

@@ -167,7 +167,9 @@ public final class ForkGuard {
   public void discardRows(Route fork) {
     long resumedEpoch =
         fork.getResumptionsList().stream().mapToLong(Resumption::getEpoch).max().orElse(0);
-    if (!hasChosenReplicaAfter(fork.getShard(), resumedEpoch)) {
+    // A replica of an earlier generation does not show that the rows are of the chosen chain.
+    long earlierGenerationEpoch = (Epochs.getGeneration(fork.getEpoch()) << Integer.SIZE) - 1;
+    if (!hasChosenReplicaAfter(fork.getShard(), Math.max(resumedEpoch, earlierGenerationEpoch))) {
       addDiscardedShard(fork.getShard());
     }
   }

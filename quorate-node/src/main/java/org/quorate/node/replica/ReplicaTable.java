@@ -296,7 +296,7 @@ public final class ReplicaTable {
     if (replica != null) {
       return replica.getPhase();
     }
-    return isRetired(id) && !mayBeOfUnknownRevival(id)
+    return isRetired(id) && !mayBeOfConflictingChain(id)
         ? RolePhase.ROLE_RETIRED
         : RolePhase.ROLE_ABSENT;
   }
@@ -314,17 +314,15 @@ public final class ReplicaTable {
     ShardRoute known = context.routes().findRoute(Shards.getStart(id.getShard()));
     boolean isSuperseded =
         known != null && RevivalIds.getLastOpenEpoch(known.wire()) >= id.getEpoch() + 2;
-    boolean wasInRevival =
-        pointer.getFencesCount() > 0 || pointer.getConfiguration().getRoute().hasLostEpoch();
-    return wasInRevival && !isSuperseded ? RolePhase.ROLE_ABSENT : phase;
+    return pointer.getFencesCount() > 0 && !isSuperseded ? RolePhase.ROLE_ABSENT : phase;
   }
 
   /** Only the route of {@code id} shows whether the revival of a later pointer has replaced it. */
-  private boolean mayBeOfUnknownRevival(RoleId id) {
+  private boolean mayBeOfConflictingChain(RoleId id) {
     Route pointer =
         requireNonNull(pointersByShard.get(id.getShard())).getConfiguration().getRoute();
     long generation = Epochs.getGeneration(id.getEpoch());
-    return generation > 0 && generation < Epochs.getGeneration(pointer.getEpoch());
+    return generation < Epochs.getGeneration(pointer.getEpoch());
   }
 
   /** Returns the change that ended the configuration {@code id}, if this node knows it. */

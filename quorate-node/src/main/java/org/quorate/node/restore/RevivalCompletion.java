@@ -14,6 +14,7 @@ import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.ReplacedChain;
 import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.protocol.wire.Route;
 
@@ -62,7 +63,12 @@ public final class RevivalCompletion {
       VersionFloors.replaceFloor(route, pending.getVersionFloor());
     } else {
       configuration.clearPendingRevival();
-      route.clearLostEpoch();
+      route
+          .setReplacedChain(
+              ReplacedChain.newBuilder()
+                  .setLostEpoch(route.getLostEpoch())
+                  .setRevivalMillis(configuration.getRevivalMillis()))
+          .clearLostEpoch();
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.wire.ReplacedChain;
 import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.Route;
 
@@ -15,6 +16,7 @@ import org.quorate.protocol.wire.Route;
  * Names the revivals of a shard (R7). A revival replaces those that it lists, and has a later
  * generation than they have. The generations of two revivals that do not know of each other say
  * nothing about their order. Until it opens, a revival replaces no chain beyond its lost epoch.
+ * Afterwards it replaces none that has resumed since its merge.
  */
 public final class RevivalIds {
   /** A list of this length takes 2 KB. */
@@ -54,7 +56,9 @@ public final class RevivalIds {
         || hasUnlistedAdoption(first, second)
         || hasUnlistedAdoption(second, first)
         || hasOvertaken(first, second)
-        || hasOvertaken(second, first);
+        || hasOvertaken(second, first)
+        || hasResumedSince(first, second)
+        || hasResumedSince(second, first);
   }
 
   /** Returns the epoch of {@code route}, or its lost epoch if its revival has not opened. */
@@ -69,6 +73,20 @@ public final class RevivalIds {
         && !route.hasLostEpoch()
         && route.getEpoch() > revived.getLostEpoch()
         && !isSplitAncestor(route, revived);
+  }
+
+  /**
+   * Returns whether the chain of {@code route} has resumed after the opened {@code revived} had
+   * replaced it. A resumption below the lost epoch is a fork's, or one that the revival knew.
+   */
+  private static boolean hasResumedSince(Route route, Route revived) {
+    ReplacedChain replaced = revived.getReplacedChain();
+    return revived.hasReplacedChain()
+        && Epochs.getGeneration(route.getEpoch()) < Epochs.getGeneration(revived.getEpoch())
+        && !route.hasLostEpoch()
+        && route.getResumptionMillis() > replaced.getRevivalMillis()
+        && Iterables.any(
+            route.getResumptionsList(), entry -> entry.getEpoch() >= replaced.getLostEpoch());
   }
 
   /**

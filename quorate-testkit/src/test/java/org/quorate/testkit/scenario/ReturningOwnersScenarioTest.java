@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 
@@ -49,6 +51,24 @@ class ReturningOwnersScenarioTest extends ConflictScenario {
 
     assertThat(cluster.addClient().startSnapshot(List.of(KEY)).awaitResult())
         .contains(Map.of(KEY, createValue(getFloor() + 2, "later")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void openedRevivalSetsNoCommitOfResumedOwnersAside(boolean keepsRevival) {
+    recoverShards();
+    writeRecords(Map.of(KEY, "revived"));
+    nodeA.crash();
+    startLostOwners();
+    writeRecords(Map.of(KEY, "later"));
+
+    nodeA.start();
+    runSeconds(60);
+
+    assertBothChainsAreStopped();
+    assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
+    keepBranchOf(keepsRevival ? nodeA : nodeB);
+    assertOneChainServes(keepsRevival ? "revived" : "later");
   }
 
   private void startLostOwners() {

@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
@@ -27,7 +26,6 @@ import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveRequest;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -272,7 +270,6 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "failed-revival-returns", withExceptions = KnownBugError.class)
   void replyToLastRequestIsLost() {
     String expectedValue =
         partitionOwnerWhen(
@@ -281,9 +278,6 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
                         held -> held.getRoute().getVersionFloor() > 0 && !held.hasPendingRevival())
                     .isEmpty());
 
-    KnownBugError.throwIf(
-        expectedValue.equals("later")
-            && cluster.readRecords(List.of(KEY)).equals(Map.of(KEY, "10")));
     assertOneChainServes(expectedValue);
   }
 
