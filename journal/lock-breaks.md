@@ -47,8 +47,7 @@ The cost is one round trip, once, for a client that lacks the current route of i
 The revival still waits 3 s, for another reason: without that, it opened beside a majority that had just returned (`PausedRevivalScenarioTest`).
 
 A survivor may miss a chosen break and still get the rival's commit. The closed shard then took the excluded write for one that had committed, and both rivals won.
-It now compares the writer of that version, and [lists of breaks](lost-breaks.md) cover the other such histories.
-If the survivors are a fork that nobody knows, the comparison can abandon a commit of the chosen chain, which that revival would otherwise apply in part. Reasoned only.
+It now [takes no such write without evidence](lost-breaks.md#the-lists-are-gone).
 
 At first a survivor's unfinished ballot could break a lock in its closed shard, which the model ruled out and the code did not. A scenario found that.
 

@@ -4,7 +4,7 @@
 That majority is lost. If every survivor had missed the break, the closed shard took T's write, and both committed. T's value could even replace U's.
 Comparing the writer of the next version (02acb592) missed U's lock, unfolded updates and all later versions. Before breaks, U could not commit until T had ended.
 
-**Choice.** The rivals' changes and versions list the break; see [the protocol](../docs/protocol/attempt-recovery.md#breaking-a-read-lock). Without a break, a booking sends and stores nothing more.
+**Choice of 0.3.0,** [since replaced](#the-lists-are-gone). The rivals' changes and versions list the break. Without a break, a booking sends and stores nothing more.
 
 ## Options
 
@@ -36,22 +36,32 @@ Only a closed shard relies on a list, because one may come from a fork, or a mem
 - With 4 unsettled breaks, a booking of the key takes three round trips. With 16, a further orphan that has its receipt blocks the key until its decision shard answers.
 - A second read round has 3 more bytes.
 
-## What remains
+## The lists are gone
 
-T still commits in three histories. Each has a twin without any break, which is a case of [`revival-half-applies`](bugs/revival-half-applies.md).
+With [conditional writes](conditional-writes.md), only a stored proposal of an earlier release can be accepted and then broken. Four bugs remained for those, with one cause:
+a recovery took an accepted `COMMIT` for a commit unless something showed a break, and a revival or a fork can lose or invent that evidence.
 
-| History | Twin |
+The burden of proof is now reversed; see [the protocol](../docs/protocol/attempt-recovery.md#proposals-of-earlier-releases). Nothing reads a list any more, so the lists, the comparison of versions and `LostBreak.tla` are deleted.
+
+| Option | Result |
 |---|---|
-| The survivors of the key have no lock or version of any rival, and none that holds T's lock has received a rival's change. | The lost owners have acknowledged T's write, T is reported as committed, and U has not touched the key. The survivors and T's decision owners store the same bytes, so T must commit. U's write is one that only lost owners had, and any later transaction commits on the version that U has read. |
-| T's decision shard is revived too, and only lost owners had its `ABANDON`. Two commits have followed that outcome. | A minority has accepted T's `COMMIT`, and the majority has abandoned T because its coordinator was silent. The survivors store the same bytes. |
-| `--open` skips the barrier, and T's decision shard returns later. | T is undelivered, and U commits after the opening. T commits without its write in both. |
+| Refuse only a write that no survivor has | Not built. One survivor can have the write of a lock that the others have broken |
+| Commit only if an owner knows the outcome | Not built. The move of a crashed network would lose a reported commit although no store is lost |
+| That, or if each write has a quorum | Chosen. `LockBreak.revival` now has no lost update, and `TakeRevocableWrite` violates that. The model has one survivor, so it lacks the quorum of stores |
+| Abandon such an attempt, and let its ID be aborted | Not built. Its commit may have been reported, so the ID has to expire |
 
-In the first history, U's proposal may still be undelivered too. Its recovery retransmits the write, so survivors that it can reach have the list before the revival.
-If they cannot be reached until then, the closed shard takes whichever of the two writes arrives first. That case has no twin, because U's surviving proposal lists the break.
-It is a separate bug, [`revival-prefers-broken-orphan`](bugs/revival-prefers-broken-orphan.md).
+**Cost.** A commit that an earlier release had in flight, whose outcome no survivor knows, is dropped and expired if a minority is all that is left of one of its shards. Before, most of those committed whole.
+It applies in part if one key had applied it, has changed again, and its owners have restarted. A member's delegated ID then resolves as aborted, unless its own shard was revived. The list of the revival names the attempt.
+Voted keys no longer need a second attempt after a break.
 
-## Checks
+### Changed tests
 
-`LostBreak.tla` has one key, one break and sequential rivals. It has no handoff, no concurrent updates and no limits.
-`LostBreakScenarioTest` crosses six kinds of rival with four states of the survivor. `RandomRevivalTest` hides breaks from the survivors under load on up to 24 nodes.
-Its first version passed without the lists too. With fewer orphans and more rivals, 6 of 12 seeds fail without them.
+| Test | Change |
+|---|---|
+| `RevivedWriteScenarioTest` (6), `RevivalScenarioTest#closedShardTakesWrites...`, `LockBreakScenarioTest#revivedShardTakesWriteDespiteUnchosenBreak` | Same assertions, with an irrevocable proposal. `expiresAndListsRevocableCommitWithoutEvidence` has the revocable one |
+| `RevivedWriteScenarioTest#breakThatForkHasListed...` (2) | Unreachable without lists. `writeLockOfSurvivorsCommits` keeps the first one's assertions |
+| `LostBreakScenarioTest#revivalKeepsRivalWhoseWrite...` (2) | Weaker: the rival has neither a write nor an outcome at a survivor, so it is now expired too |
+| The rest of `LostBreakScenarioTest`, `LockBreakScenarioTest#revivedShardRefuses...` | Same records. They expect another counter, wait for no delivery, or read the registers in place of the lists |
+| `ForkedLockScenarioTest` (3) | Stricter: an ID whose only write is refused was committed, and is now expired |
+| `BrokenLocksTest`, `KeyGrantsTest#keepsBreak...`, 13 mutations | Left with their code |
+| The weakenings `LaterBranchProves` and `OverturnIrrevocable` | They now fail with a fork, and no longer with a revival |

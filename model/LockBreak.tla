@@ -137,7 +137,8 @@ Vote(r) ==
                  /\ row.promised = 0 \/ Mode # "written" \/ Weakening = "KeptLockProves"
   IN /\ ~isExpired \/ Weakening = "WriteBelowWatermark"
      /\ ~isUndecided \/ IsRevived(r)
-     /\ ~HasRivalVersion(r) \/ Weakening = "IgnoreRivalVersion"
+     \* A revived shard takes a stored proposal's write only with evidence of its commit.
+     /\ IsRevived(r) /\ Mode = "written" => IsCommitted \/ Weakening = "TakeRevocableWrite"
      /\ IF Mode = "written" THEN ~Excludes(row) ELSE ~IsBrokenAt(row, 2)
      /\ Mode = "voted" => row.value = {}
      /\ SetRow(r, [row EXCEPT !.lock = WriteLock])
@@ -156,8 +157,7 @@ CommitRival(quorum) ==
 
 (* A recovery may have the refusal from any owner that has ever known the break. *)
 HasExcludingBreak ==
-  \/ \E r \in serving : HasRivalVersion(r)
-  \/ \E b \in Ballots : Excludes([chosen |-> HasQuorum(accepts[b]), accepted |-> proposals[b]])
+  \E b \in Ballots : Excludes([chosen |-> HasQuorum(accepts[b]), accepted |-> proposals[b]])
 
 Decide ==
   /\ \/ register = "none" /\ register' = "abandon"

@@ -1,6 +1,6 @@
 # A fork announces a commit whose write the chosen chain has refused
 
-**Fixed** by [conditional writes](../conditional-writes.md), except for proposals that an earlier release has stored. Found by random seed 236533, which fails with `history_partial_commit` at 790d3665.
+**Fixed** by [conditional writes](../conditional-writes.md). Found by random seed 236533, which fails with `history_partial_commit` at 790d3665.
 
 **How it showed.** A transaction locked records on a [fork](fork-deletes-commits.md), and sent their writes to the real owners, which refused them. Its other writes still applied,
 and its ID resolved as committed. In that seed, a quorum answered `LATE` to two of 16 writes at 42.297 s, and the learner announced `COMMIT` 24 ms later.
@@ -11,11 +11,12 @@ and its ID resolved as committed. In that seed, a quorum answered `LATE` to two 
 That stopped a forked decision shard. A real one could not withdraw a chosen `COMMIT`, so the transaction still applied in part.
 
 **Fix.** Each write is a condition of the proposal. A refused write leaves its condition unmet, and the attempt is abandoned.
-The earlier check (`RefusedWriteCheck`) remains for the proposals that earlier releases have stored. Those can still apply in part, if their locks are from a fork.
+For a proposal of an earlier release, a refusal counted as a delivery. [A stored proposal now needs evidence](../lost-breaks.md#the-lists-are-gone), and is otherwise abandoned and expired.
+The earlier check (`RefusedWriteCheck`) remains for those that have evidence.
 
 A write that the fork itself acknowledges meets its condition. That case is `fork-deletes-commits`.
 
 **Cost.** One more one-way delay in each commit; see the decision.
 
 **Tests.** `ForkedOutcomeScenarioTest#idWithRefusedWriteDoesNotResolveAsCommitted`, `mutations/conditional-writes.toml` and `mutations/writes.toml`.
-`storedProposalWithRefusedWriteDoesNotApplyInPart`, in the same class, is expected to fail.
+`storedProposalWithRefusedWriteDoesNotApplyInPart`, in the same class, has the stored proposal.

@@ -1,6 +1,6 @@
-# A restored store made a revival trust a minority's accept (narrowed)
+# A restored store made a revival trust a minority's accept
 
-Found by an independent, model-run test of [the fix](../revived-accepts.md) of `refused-id-commits-after-revival`.
+**Fixed for lock breaks.** Found by an independent, model-run test of [the fix](../revived-accepts.md) of `refused-id-commits-after-revival`.
 
 **Symptom.** One of three owners has accepted a proposal. The others abort the ID and lose their disks. One of them is restored from an earlier backup before
 the revival, and the refused ID commits.
@@ -17,8 +17,12 @@ With a set there too, more writes were refused in `resolvesIdsAndWritesLockedRec
 **Accepts of earlier releases** had no such set, and were adopted. A node now adds itself to each one when it starts. Distrusting them all would expire a reported commit
 when a stopped network is upgraded and moved.
 
-**What remains.** This release overturns no accept. An earlier one did, by a break or a renunciation, so its backup can have a quorum of accepts for an ID that was then aborted.
-The stores of a moved network can have the same accepts for a reported commit. Trusting them only if each carried write is also at a quorum of the stores is untried.
+**Overturned accepts.** This release overturns no accept. An earlier one did, by a break or a renunciation, so its backup can have a quorum of accepts for an ID that was then aborted.
+[A stored proposal now needs evidence](../lost-breaks.md#the-lists-are-gone), or each carried write at a quorum of the stores. That excludes every break.
 
-**Tests.** `RevivedAcceptScenarioTest#expiresAbortedIdBesideStoresFromEarlierBackup` and `#keepsUnannouncedCommitAcrossMoveOfAllStores`.
-`#expiresIdThatBreakHasAbortedAfterBackupOfAllAccepts` is expected to fail.
+**Two histories for a renunciation.** Every store has the accept and the write, and none has an outcome. Either the network crashed after the commit was reported, and its stores were moved intact.
+Or these are backups of every owner from that instant, and the running network then abandoned the attempt because its coordinator had renounced it. The first has lost no store, so promise 1 requires the commit.
+Whether a release could abandon an attempt in that state was not checked, and no test has it.
+
+**Tests.** `RevivedAcceptScenarioTest#expiresAbortedIdBesideStoresFromEarlierBackup`, `#expiresIdThatBreakHasAbortedAfterBackupOfAllAccepts`,
+`#keepsUnannouncedCommitAcrossMoveOfAllStores` and `#keepsCarriedCommitWhoseWriteIsInAllMovedStores`.

@@ -1,14 +1,15 @@
-# A revival can trust a lock break that a fork has chosen (narrowed)
+# A revival can trust a lock break that a fork has chosen
 
-Found by a model-run reading of the docs and the journal.
+**Fixed.** Found by a model-run reading of the docs and the journal.
 
 **How it showed.** In the simulator, a client sends a change that [lists a break](../lost-breaks.md) which the chosen chain never made, as a client of a fork would. The majority is then lost.
 The closed shard restored the break, which ended the write lock of a committed attempt. The survivors had that write, and the revival dropped it.
 
 **Cause.** A closed shard relies on such lists, and they name no chain.
 
-**Fix.** A restored break ends no lock that has a change. It only refuses the delivery of that write, which no proposal of this release needs.
+**Fix.** The lists are deleted, so a fork has no say in a revival. A write lock of this release applies with its outcome.
 
-**What remains.** A `COMMIT` of an earlier release that carries the write, and is still undelivered, is abandoned. Naming the chain in each listed break is untried.
+An undelivered `COMMIT` of an earlier release resolved as aborted, although it may have been reported. [A stored proposal now needs evidence](../lost-breaks.md#the-lists-are-gone).
+Without it the attempt is still abandoned, now with or without a fork, but its ID is expired and listed: only the lost owners knew whether its write had a quorum.
 
-**Tests.** `RevivedWriteScenarioTest#breakThatForkHasListedEndsNoWriteLock`. `#breakThatForkHasListedAbandonsNoCommitOfEarlierRelease` is expected to fail. Both forge the list, and run no fork.
+**Tests.** `RevivedWriteScenarioTest#writeLockOfSurvivorsCommits` and `#expiresAndListsRevocableCommitWithoutEvidence`.

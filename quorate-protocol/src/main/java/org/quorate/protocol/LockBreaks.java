@@ -11,6 +11,9 @@ import org.quorate.protocol.wire.Register;
  * votes, so its attempt has no proof of COMMIT.
  */
 public final class LockBreaks {
+  /** An owner starts no further break on a key with this many unsettled ones. */
+  public static final int MAX_UNSETTLED_COUNT = 16;
+
   private LockBreaks() {}
 
   /** Returns whether {@code register} has an accepted value. */

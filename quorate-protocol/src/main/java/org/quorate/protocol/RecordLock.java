@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import org.quorate.protocol.wire.AcceptorSet;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
@@ -8,7 +9,6 @@ import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
@@ -96,7 +96,7 @@ public final class RecordLock {
     return encodeForMerge().toBuilder()
         .clearMaxTimestamp()
         .clearFirstEpoch()
-        .clearReportedBreak()
+        .clearHolders()
         .build();
   }
 
@@ -188,8 +188,9 @@ public final class RecordLock {
     return new RecordLock(wire.toBuilder().setFirstEpoch(epoch));
   }
 
-  public RecordLock addReportedBreak(BrokenLock reported) {
-    return new RecordLock(wire.toBuilder().setReportedBreak(reported));
+  /** Adds {@code holders} to the owners that are known to have stored this write. */
+  public RecordLock addHolders(AcceptorSet holders) {
+    return new RecordLock(wire.toBuilder().setHolders(Acceptors.mergeSets(wire.getHolders(), holders)));
   }
 
   public RecordLock markCommitted(long timestamp) {
@@ -210,8 +211,8 @@ public final class RecordLock {
     if (source.hasChange() && !merged.hasChange()) {
       merged.setChange(source.getChange());
     }
-    if (source.wire.hasReportedBreak()) {
-      merged.setReportedBreak(source.wire.getReportedBreak());
+    if (source.wire.hasHolders()) {
+      merged.setHolders(Acceptors.mergeSets(merged.getHolders(), source.wire.getHolders()));
     }
     if (isProvisional() && !merged.getProvisional()) {
       // R6: readers have passed this owner's lock, so its grant permits no commit below them.
@@ -344,16 +345,9 @@ public final class RecordLock {
     return wire.getChange();
   }
 
-  /** Returns whether a reported break excludes a write that expects {@code version}. */
-  public boolean isReportedBrokenAt(long version) {
-    return wire.hasReportedBreak() && version >= wire.getReportedBreak().getVersion();
-  }
-
-  /** Returns the breaks that the change lists, and a reported one of this lock. */
-  public List<BrokenLock> listKnownBreaks() {
-    return BrokenLocks.mergeLists(
-        wire.hasReportedBreak() ? ImmutableList.of(wire.getReportedBreak()) : ImmutableList.of(),
-        getChange().getBrokenLocksList());
+  /** Returns whether a quorum of one configuration is known to have stored this write. */
+  public boolean hasQuorumOfHolders() {
+    return Acceptors.isQuorum(wire.getHolders());
   }
 
   /** Returns a timestamp below which the attempt never commits. */

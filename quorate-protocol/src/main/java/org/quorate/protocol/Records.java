@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import com.google.common.collect.Ordering;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -78,7 +79,7 @@ public final class Records {
    */
   public static void checkDecision(Decision decision) {
     checkArgument(
-        decision.getCommitTimestamp() > 0 || decision.equals(ABANDON),
+        decision.getCommitTimestamp() > 0 || decision.getAbandon(),
         "decision must be COMMIT at a positive timestamp or ABANDON");
   }
 
@@ -133,14 +134,7 @@ public final class Records {
   public static Record applyLock(Record record, RecordLock lock, long commitTimestamp) {
     Record.Builder next =
         record.toBuilder().setVersion(record.getVersion() + 1).setTimestamp(commitTimestamp);
-    if (record.getBrokenLocksCount() + lock.getChange().getBrokenLocksCount() > 0) {
-      // A guarded update removes no break, because its votes may precede that break.
-      next.clearBrokenLocks()
-          .addAllBrokenLocks(
-              BrokenLocks.mergeLists(
-                  lock.getChange().getBrokenLocksList(),
-                  lock.isShared() ? record.getBrokenLocksList() : ImmutableList.of()));
-    }
+    next.clearListedBreaks();
     if (!lock.getChange().hasReplace()) {
       next.clearWriter().setUpdater(lock.getAttemptId());
       return (canUpdate(record, lock.getChange())
@@ -180,8 +174,7 @@ public final class Records {
             .compare(record.getTimestamp(), other.getTimestamp())
             .compare(record.getWriter(), other.getWriter())
             .compare(record.getUpdater(), other.getUpdater())
-            .compare(
-                record.getBrokenLocksList(), other.getBrokenLocksList(), BrokenLocks.LIST_ORDER)
+            .compare(record.getListedBreaksList(), other.getListedBreaksList(), Ordering.from(ByteString.unsignedLexicographicalComparator()).lexicographical())
             .compareFalseFirst(record.hasValue(), other.hasValue())
             .compare(
                 record.getValue(), other.getValue(), ByteString.unsignedLexicographicalComparator())
@@ -233,6 +226,11 @@ public final class Records {
   /** Returns whether {@code decision} is a COMMIT whose receipt does not abort its ID. */
   public static boolean commitsTransaction(Decision decision) {
     return isCommit(decision) && !decision.getReceipt().getAborted();
+  }
+
+  /** Returns whether {@code decision} is an ABANDON after which its ID is expired. */
+  public static boolean expiresTransaction(Decision decision) {
+    return decision.getAbandon() && decision.hasReceipt();
   }
 
   /** Returns the attempt that committed the version of {@code record}, or 0 if it is unknown. */

@@ -18,7 +18,6 @@ import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
-import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
@@ -377,7 +376,6 @@ public final class DecisionOwner {
           "a proposal at the coordinator's ballot %s may write only its own receipt",
           request.getBallot());
       Change.Replace replace = write.getChange().getReplace();
-      BrokenLocks.checkList(write.getChange());
       checkArgument(
           write.getKey().size() <= Limits.MAX_KEY_BYTES
               && replace.getValue().size() <= Limits.MAX_VALUE_BYTES

@@ -100,10 +100,10 @@ final class OpenAttempt implements Recovery.Listener {
   private @Nullable Peer coordinator;
   private @Nullable Peer learner;
 
-  /** The COMMIT whose delivery has ended with {@link #isDelivered}, or null. */
+  /** The COMMIT whose delivery has ended with {@link #deliveryResult}, or null. */
   private @Nullable AttemptOutcome attemptedCommit;
 
-  private boolean isDelivered;
+  private WriteDelivery.Result deliveryResult = WriteDelivery.Result.DELIVERED;
 
   /** The request with a proposal that has conditions, or null. */
   private @Nullable Message conditionalRequest;
@@ -463,22 +463,23 @@ final class OpenAttempt implements Recovery.Listener {
   @Override
   public void deliverWrites(Recovery ballot, AttemptOutcome commit, List<KeyChange> writes) {
     if (commit.equals(attemptedCommit)) {
-      ballot.resumeAfterDelivery(isDelivered);
+      ballot.resumeAfterDelivery(deliveryResult);
       return;
     }
     recovery.cancel();
     WriteDelivery delivery =
         new WriteDelivery(
-            peer, commit, refusals, hasDelivered -> finishDelivery(ballot, commit, hasDelivered));
+            peer, commit, refusals, result -> finishDelivery(ballot, commit, result));
     recovery = owner.submitWrites(receiptKey, delivery, writes);
   }
 
-  private void finishDelivery(Recovery ballot, AttemptOutcome commit, boolean hasDelivered) {
-    attemptedCommit = commit;
-    isDelivered = hasDelivered;
+  private void finishDelivery(Recovery ballot, AttemptOutcome commit, WriteDelivery.Result result) {
+    // Evidence can make a refused write irrevocable, and it is then delivered again.
+    attemptedCommit = result == WriteDelivery.Result.REFUSED ? null : commit;
+    deliveryResult = result;
     // A second wait in the window would let the next owner's ballot overtake this one.
     recovery = ballot::close;
-    ballot.resumeAfterDelivery(isDelivered);
+    ballot.resumeAfterDelivery(result);
   }
 
   @Override

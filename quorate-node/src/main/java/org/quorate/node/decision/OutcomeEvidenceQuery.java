@@ -1,5 +1,7 @@
 package org.quorate.node.decision;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
@@ -22,29 +24,33 @@ import org.quorate.protocol.wire.OutcomeEvidenceRequest;
  * waits for every owner, or for a quorum of each key and {@link #MIN_SEND_COUNT} transmissions.
  */
 final class OutcomeEvidenceQuery extends QuorumCall<Boolean> {
+  /**
+   * What the owners know of an attempt.
+   *
+   * @param decision null if no owner knows the outcome
+   * @param writtenKeys the keys whose write is at a quorum
+   */
+  record Evidence(@Nullable Decision decision, Set<ByteString> writtenKeys) {}
+
   private static final int MIN_SEND_COUNT = 3;
 
-  private final AttemptOutcome commit;
-  private final Consumer<@Nullable Decision> callback;
+  private final long attemptId;
+  private final Consumer<Evidence> callback;
   private @Nullable Decision evidence;
 
-  /** Creates a query whose {@code callback} gets null if no owner knows the outcome. */
   OutcomeEvidenceQuery(
       PeerContext context,
-      AttemptOutcome commit,
+      long attemptId,
       Collection<ByteString> keys,
-      Consumer<@Nullable Decision> callback) {
+      Consumer<Evidence> callback) {
     super(context, keys, reply -> false);
-    this.commit = commit;
+    this.attemptId = attemptId;
     this.callback = callback;
   }
 
   @Override
   protected Message.Builder buildRequest(List<Target<Boolean>> owned) {
-    OutcomeEvidenceRequest.Builder request =
-        OutcomeEvidenceRequest.newBuilder()
-            .setAttemptId(commit.getAttemptId())
-            .setCommitTimestamp(commit.getDecision().getCommitTimestamp());
+    OutcomeEvidenceRequest.Builder request = OutcomeEvidenceRequest.newBuilder().setAttemptId(attemptId);
     for (Target<Boolean> target : owned) {
       request.addEntries(
           OutcomeEvidenceRequest.Entry.newBuilder()
@@ -58,7 +64,7 @@ final class OutcomeEvidenceQuery extends QuorumCall<Boolean> {
   protected void handleReply(Peer sender, Message reply) {
     for (OutcomeEvidenceReply.Entry entry : reply.getOutcomeEvidenceReply().getEntriesList()) {
       Target<Boolean> target = getTarget(entry.getKey());
-      addReply(target, entry.getVoter(), true);
+      addReply(target, entry.getVoter(), entry.getHasWrite());
       if (entry.hasDecision() && admitVoter(target, entry.getVoter())) {
         Records.checkDecision(entry.getDecision());
         evidence = entry.getDecision();
@@ -90,6 +96,12 @@ final class OutcomeEvidenceQuery extends QuorumCall<Boolean> {
 
   private void finishQuery() {
     close();
-    callback.accept(evidence);
+    Set<ByteString> writtenKeys = new HashSet<>();
+    for (Target<Boolean> target : getTargets()) {
+      if (target.getTally().hasQuorum(hasWrite -> hasWrite)) {
+        writtenKeys.add(target.getKey());
+      }
+    }
+    callback.accept(new Evidence(evidence, writtenKeys));
   }
 }

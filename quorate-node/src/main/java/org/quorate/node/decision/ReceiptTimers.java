@@ -242,6 +242,7 @@ final class ReceiptTimers {
     Replica replica = context.replicas().findLatestReplica(row.getPosition());
     return row.getRecord().getVersion() > 0
             || replica == null
+            || row.hasExpiringDecision()
             || replica.isReceiptExpired(Keys.getTransactionId(row.getKey()))
         ? null
         : replica;

@@ -1,5 +1,7 @@
 package org.quorate.node.decision;
 
+import org.quorate.node.decision.OutcomeEvidenceQuery.Evidence;
+import org.quorate.protocol.transaction.AbortedReceipts;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -33,6 +35,9 @@ import org.quorate.protocol.wire.RegisterRequest;
  *
  * <p>Invariant: a recovery proposes only values that no later ballot replaces: ABANDON, or a COMMIT
  * whose writes it has delivered, which it marks as irrevocable.
+ *
+ * <p>Invariant: once a revival or a fork may hide a break, a revocable COMMIT stays only if an owner
+ * knows that outcome, or if each write already has a quorum.
  */
 final class Recovery {
   /** Receives the end of each phase. */
@@ -43,6 +48,9 @@ final class Recovery {
     /** Phase 2 has chosen {@code outcome}. */
     void handleChosenOutcome(AttemptOutcome outcome);
   }
+
+  private static final Decision EXPIRING_ABANDON =
+ Records.ABANDON.toBuilder().setReceipt(AbortedReceipts.EXPIRED).build();
 
   private final PeerContext context;
   private final ByteString transactionId;
@@ -71,15 +79,28 @@ final class Recovery {
     sendProposal();
   }
 
-  /** Starts phase 2. Unless {@code isDelivered}, ABANDON replaces a revocable COMMIT. */
-  void resumeAfterDelivery(boolean isDelivered) {
-    if (!isDelivered && !Iterables.any(proposal.getWritesList(), KeyChange::getIrrevocable)) {
+  /** Continues the ballot. ABANDON replaces a revocable COMMIT whose write is broken. */
+  void resumeAfterDelivery(WriteDelivery.Result result) {
+    if (result == WriteDelivery.Result.REFUSED) {
+      checkLostCommit(/* isMinorityAccept= */ false);
+      return;
+    }
+    if (result == WriteDelivery.Result.BROKEN && isRevocable()) {
+      context.countEvent("broken_commits_abandoned");
       proposal.setDecision(Records.ABANDON).clearWrites();
     }
+    markIrrevocable();
+    sendProposal();
+  }
+
+  private boolean isRevocable() {
+    return Iterables.any(listRecordWrites(), write -> !write.getIrrevocable());
+  }
+
+  private void markIrrevocable() {
     for (int index = 0; index < proposal.getWritesCount(); index++) {
       proposal.setWrites(index, proposal.getWrites(index).toBuilder().setIrrevocable(true));
     }
-    sendProposal();
   }
 
   private void adoptValue(List<RegisterReply> promises) {
@@ -110,7 +131,7 @@ final class Recovery {
   }
 
   /**
-   * Checks a COMMIT that was accepted before a revival, against what the owners of its keys know.
+   * Checks a COMMIT that was accepted before a revival, or whose write is refused, against what the owners of its keys know.
    *
    * @param isMinorityAccept whether lost or restored owners could have chosen ABANDON. The ID may
    *     then have been refused, so the attempt commits only if an owner shows that it has.
@@ -119,25 +140,35 @@ final class Recovery {
     Set<ByteString> keys = new LinkedHashSet<>(proposal.getConditionKeysList());
     listRecordWrites().forEach(write -> keys.add(write.getKey()));
     keys.remove(Keys.getReceiptKey(transactionId));
-    Consumer<@Nullable Decision> onEvidence =
+    Consumer<Evidence> onEvidence =
         evidence -> {
-          if (evidence != null && Records.isCommit(evidence)) {
+          Decision known = evidence.decision();
+          if (known != null && Records.isCommit(known)) {
             // A confirmation may have raised the timestamp of the accepted proposal.
             proposal.setDecision(
-                proposal.getDecision().toBuilder()
-                    .setCommitTimestamp(evidence.getCommitTimestamp()));
-          } else if (evidence != null || isMinorityAccept) {
+                proposal.getDecision().toBuilder().setCommitTimestamp(known.getCommitTimestamp()));
+          } else if (known != null || isMinorityAccept || lacksWrite(evidence)) {
             context.countEvent("unproven_commits_abandoned");
-            proposal.setDecision(Records.ABANDON).clearWrites();
+            proposal.setDecision(EXPIRING_ABANDON).clearWrites();
             proposal.clearConditionKeys().addAllConditionKeys(keys);
+          }
+          if (isRevocable()) {
+            markIrrevocable();
           }
           deliverAndPropose();
         };
     if (keys.isEmpty()) {
-      onEvidence.accept(null);
+      onEvidence.accept(new Evidence(null, keys));
     } else {
-      startStep(new OutcomeEvidenceQuery(context, createOutcome(), keys, onEvidence));
+      startStep(new OutcomeEvidenceQuery(context, attemptId, keys, onEvidence));
     }
+  }
+
+  private boolean lacksWrite(Evidence evidence) {
+    return isRevocable()
+        && Iterables.any(
+            listRecordWrites(),
+            write -> !Keys.isReceiptKey(write.getKey()) && !evidence.writtenKeys().contains(write.getKey()));
   }
 
   /** A member's receipt is delivered like a record. */

@@ -28,6 +28,14 @@ import org.quorate.protocol.wire.Vote;
  * record shard has a job of its own, so a shard with no quorum fills only its own queue.
  */
 final class WriteDelivery {
+  enum Result {
+    DELIVERED,
+    /** A chosen break excludes a revocable write. */
+    BROKEN,
+    /** An owner has refused a revocable write because of a revival, a fork or an ABANDON. */
+    REFUSED
+  }
+
   /** Groups the keys whose route is unknown. */
   private static final long UNKNOWN_SHARD = -1;
 
@@ -35,14 +43,13 @@ final class WriteDelivery {
   private final AttemptOutcome outcome;
   private final RefusedWriteCheck refusals;
   private final Map<Long, Timer> jobsByShard = new LinkedHashMap<>();
-  private final Consumer<Boolean> callback;
+  private final Consumer<Result> callback;
 
-  /** Creates a delivery whose {@code callback} gets false if a break excludes a write. */
   WriteDelivery(
       PeerContext context,
       AttemptOutcome outcome,
       RefusedWriteCheck refusals,
-      Consumer<Boolean> callback) {
+      Consumer<Result> callback) {
     this.callback = callback;
     this.context = context;
     this.outcome = outcome;
@@ -83,21 +90,24 @@ final class WriteDelivery {
   private void finishJob(long shard) {
     requireNonNull(jobsByShard.remove(shard)).cancel();
     if (jobsByShard.isEmpty()) {
-      finishDelivery(/* isDelivered= */ true);
+      finishDelivery(Result.DELIVERED);
     }
   }
 
-  private void finishDelivery(boolean isDelivered) {
+  private void finishDelivery(Result result) {
     close();
-    callback.accept(isDelivered);
+    callback.accept(result);
   }
 
   /** No retransmission can deliver an expired write, or a refused one, which belongs to a fork. */
   private static boolean isFinal(Vote vote, KeyChange write) {
     return vote.getKind() == Vote.Kind.ACKNOWLEDGED
         || vote.getKind() == Vote.Kind.EXPIRED
-        || vote.getRefusesWrite()
-        || (vote.getKind() == Vote.Kind.BROKEN && write.getIrrevocable());
+        || (isRejection(vote) && write.getIrrevocable());
+  }
+
+  private static boolean isRejection(Vote vote) {
+    return vote.getRefusesWrite() || vote.getKind() == Vote.Kind.BROKEN;
   }
 
   private final class WritePush extends QuorumCall<Vote> {
@@ -135,7 +145,7 @@ final class WriteDelivery {
                 .setEpoch(target.getEpoch())
                 .setMode(LockRequest.Mode.WRITE)
                 .setChange(write.getChange())
-                .setLockOrigin(write.getLockOrigin()));
+                .setLockOrigin(write.getLockOrigin()).setRevocable(!write.getIrrevocable()));
       }
       // A shard that awaits an import has to take these writes, or the import waits for their
       // locks.
@@ -149,11 +159,10 @@ final class WriteDelivery {
         if (vote.getRefusesWrite()) {
           refusals.addRefusal(sender);
         }
-        if (vote.getKind() == Vote.Kind.BROKEN
-            && !isFinal(vote, requireNonNull(changes.get(vote.getKey())))
+        if (isRejection(vote)
+            && !requireNonNull(changes.get(vote.getKey())).getIrrevocable()
             && admitVoter(getTarget(vote.getKey()), vote.getVoter())) {
-          context.countEvent("broken_commits_abandoned");
-          finishDelivery(/* isDelivered= */ false);
+          finishDelivery(vote.getRefusesWrite() ? Result.REFUSED : Result.BROKEN);
           return;
         }
       }
@@ -166,8 +175,9 @@ final class WriteDelivery {
           }
         }
       } else if (reply.getOutcomeReply().hasDecision()) {
-        // An owner's ABANDON may come from a fork, or from a member, so the register decides.
-        finishDelivery(/* isDelivered= */ true);
+        // An owner's ABANDON may come from a fork, or from a member, so it ends no chosen COMMIT.
+        finishDelivery(
+            Iterables.all(changes.values(), KeyChange::getIrrevocable) ? Result.DELIVERED : Result.REFUSED);
         return;
       }
       if (Iterables.all(getTargets(), this::isDelivered)) {

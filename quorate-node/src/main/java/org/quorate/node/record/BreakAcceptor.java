@@ -1,5 +1,6 @@
 package org.quorate.node.record;
 
+import org.quorate.protocol.Acceptors;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
@@ -11,7 +12,6 @@ import org.quorate.api.Limits;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
-import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.Peer;
@@ -20,7 +20,6 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.wire.BreakReply;
 import org.quorate.protocol.wire.BreakRequest;
-import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Register;
@@ -93,50 +92,27 @@ final class BreakAcceptor {
 
   /** Takes charge of the registers of a record's {@code row} after a merge or an activation. */
   void adoptRow(Replica replica, LiveRow row) {
-    restoreLostBreaks(replica, row);
     for (Register register : ImmutableList.copyOf(row.getRegisters())) {
       adoptRegister(replica, row, register);
     }
   }
 
   /**
-   * Gives a closed revived shard the registers of the breaks that the record or a lock of {@code
-   * row} lists. Any other shard has its registers at a quorum, and does not rely on a client's
-   * list. A lock with a change only notes its break, because that list may be a fork's, and a
-   * register would end the lock of a COMMIT.
+   * Adds this owner to the holders of each write lock of {@code row} that it has not promised to
+   * break. A break needs a quorum of promises without the write.
    */
-  void restoreLostBreaks(Replica replica, LiveRow row) {
-    if (!replica.getConfiguration().hasPendingRevival() || Keys.isReceiptKey(row.getKey())) {
+  void recordHeldWrites(LiveRow row) {
+    Replica replica = context.replicas().findLatestReplica(row.getPosition());
+    if (replica == null
+        || !replica.getStored().getActivated()
+        || replica.getConfiguration().hasPendingRevival()
+        || Keys.isReceiptKey(row.getKey())) {
       return;
     }
-    List<BrokenLock> listed = new ArrayList<>(row.getRecord().getBrokenLocksList());
-    row.getLocks().forEach(lock -> listed.addAll(lock.listKnownBreaks()));
-    restoreBreaks(row, listed);
-  }
-
-  /**
-   * Does the same, in a closed shard, for the breaks that this node's stored proposals list. An
-   * earlier release may have committed such a rival with a write that only lost owners had.
-   */
-  void restoreProposedBreaks(LiveRow row) {
-    restoreBreaks(
-        row,
-        context.rows().getPendingRows(0, Shards.POSITION_LIMIT).stream()
-            .flatMap(pending -> pending.getRegisters().stream())
-            .flatMap(register -> register.getWritesList().stream())
-            .filter(write -> write.getKey().equals(row.getKey()))
-            .flatMap(write -> write.getChange().getBrokenLocksList().stream())
-            .collect(ImmutableList.toImmutableList()));
-  }
-
-  private void restoreBreaks(LiveRow row, List<BrokenLock> listed) {
-    for (BrokenLock lock : listed) {
-      RecordLock held = row.getLock(lock.getAttemptId());
-      if (held != null && held.hasChange()) {
-        context.rows().getLockTable().addReportedBreak(row, lock);
-      } else if (!row.getBreakRegister(lock.getAttemptId()).getLockBreak().getChosen()) {
-        context.peer().countEvent("lost_breaks_restored");
-        context.rows().putRegister(row, BrokenLocks.toRegister(lock));
+    for (RecordLock lock : ImmutableList.copyOf(row.getLocks())) {
+      if (lock.getChange().hasReplace()
+          && !LockBreaks.blocksVotes(row.getBreakRegister(lock.getAttemptId()))) {
+        context.rows().getLockTable().addHolders(row, lock, Acceptors.createSet(replica.getVoter()));
       }
     }
   }

@@ -9,7 +9,6 @@ import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
-import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
@@ -72,7 +71,7 @@ final class LockBreaker {
         && Records.isRecordRead(entry)
         && !request.getFollowsReceipt()
         && row.getLock(request.getAttemptId()) == null
-        && row.countUnsettledBreaks() >= BrokenLocks.MAX_UNSETTLED_COUNT / 4;
+        && row.countUnsettledBreaks() >= LockBreaks.MAX_UNSETTLED_COUNT / 4;
   }
 
   /** Has a value chosen in the register whose promise blocks the write of {@code request}. */
@@ -216,7 +215,7 @@ final class LockBreaker {
           && !context.recentDecisions().containsKey(attemptId)
           && !getRegister().getLockBreak().getChosen()
           && (getRegister().hasLockBreak()
-              || row.countUnsettledBreaks() < BrokenLocks.MAX_UNSETTLED_COUNT)
+              || row.countUnsettledBreaks() < LockBreaks.MAX_UNSETTLED_COUNT)
           && context.rows().getBreakRegisterCount() < MAX_REGISTER_COUNT;
     }
 

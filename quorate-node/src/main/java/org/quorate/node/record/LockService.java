@@ -18,7 +18,6 @@ import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
-import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Keys;
@@ -109,7 +108,6 @@ final class LockService {
     }
     for (LockRequest.Entry entry : request.getEntriesList()) {
       Change change = entry.getChange();
-      BrokenLocks.checkList(change);
       checkArgument(
           entry.getKey().size() <= Limits.MAX_KEY_BYTES
               && LargeValues.getValue(change).size() <= Limits.MAX_VALUE_BYTES,

@@ -23,7 +23,6 @@ import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.Network;
-import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.LockRequest;
@@ -56,14 +55,12 @@ final class LockVoter {
   private final OwnerContext context;
   private final LockTable locks;
   private final LockHolders holders;
-  private final BreakAcceptor breaks;
   private final LockMemory memory;
 
   /** The timestamp of the version that a transaction last read from a key without writing. */
   private final Map<ByteString, Long> declinedTimestamps = new BoundedMap<>(MAX_DECLINED_KEY_COUNT);
 
-  LockVoter(OwnerContext context, LockHolders holders, BreakAcceptor breaks) {
-    this.breaks = breaks;
+  LockVoter(OwnerContext context, LockHolders holders) {
     this.context = context;
     this.locks = context.rows().getLockTable();
     this.holders = holders;
@@ -123,11 +120,6 @@ final class LockVoter {
       LockRequest request,
       LockRequest.Entry entry,
       QueueState queue) {
-    breaks.restoreLostBreaks(replica, row);
-    if (entry.getMode() == LockRequest.Mode.WRITE
-        && replica.getConfiguration().hasPendingRevival()) {
-      breaks.restoreProposedBreaks(row);
-    }
     RecordLock stored = row.getLock(request.getAttemptId());
     if (stored != null && !stored.hasChange() && entry.getMode() == LockRequest.Mode.VOTE) {
       // Another owner has skipped this read lock, and the vote must not inherit its grant.
@@ -146,9 +138,6 @@ final class LockVoter {
                           !lock.isCommitted()
                               && !lock.isUnconditional()
                               && !lock.isYoungerThan(request))));
-    }
-    for (BrokenLock broken : row.listBrokenLocks()) {
-      vote.addBrokenLocks(broken);
     }
     vote.setRefusesWrite(kind == Vote.Kind.LATE && entry.getMode() == LockRequest.Mode.WRITE);
     if (kind == Vote.Kind.ACKNOWLEDGED) {
@@ -211,7 +200,7 @@ final class LockVoter {
     }
     if (replica.isBelowLockWatermark(request.getTransactionId())
         || (Keys.isReceiptKey(row.getKey())
-            && replica.precedesRevival(Keys.getTransactionId(row.getKey())))) {
+            && (replica.precedesRevival(Keys.getTransactionId(row.getKey())) || row.hasExpiringDecision()))) {
       return Vote.Kind.EXPIRED;
     }
     if (context.peer().clock().getMillis() > request.getExpiresAtMillis()
@@ -237,10 +226,6 @@ final class LockVoter {
       // Later locks never revoke a grant.
       return Vote.Kind.GRANTED;
     }
-    if (entry.getMode() == LockRequest.Mode.VOTE
-        && !change.getBrokenLocksList().containsAll(row.listBrokenLocks())) {
-      return Vote.Kind.UNLISTED_BREAK;
-    }
     if (entry.getSkippable() && (queue.hasOlderWaiter() || prefersSharedLock(row))) {
       return Vote.Kind.SKIPPED;
     }
@@ -261,26 +246,17 @@ final class LockVoter {
     Register breakRegister = row.getBreakRegister(request.getAttemptId());
     boolean isRevived = replica.getConfiguration().hasPendingRevival();
     long expectedVersion = entry.getChange().getReplace().getExpectedVersion();
-    RecordLock stored = row.getLock(request.getAttemptId());
-    if (LockBreaks.isBrokenAt(breakRegister, expectedVersion)
-        || (isRevived && stored != null && stored.isReportedBrokenAt(expectedVersion))
-        || (isRevived && hasRivalVersion(row.getRecord(), request.getAttemptId(), entry))) {
+    if (LockBreaks.isBrokenAt(breakRegister, expectedVersion)) {
       return Vote.Kind.BROKEN;
+    }
+    if (isRevived && entry.getRevocable()) {
+      // The lost owners may have broken the read lock.
+      return Vote.Kind.LATE;
     }
     // The lost owners of a revived shard may have kept the lock, and acknowledged this write.
     return LockBreaks.isUndecided(breakRegister) && !isRevived
         ? Vote.Kind.RECOVERING
         : Vote.Kind.ACKNOWLEDGED;
-  }
-
-  /**
-   * Returns whether another attempt has committed the version that {@code entry} would write. The
-   * survivors of a revival may all have missed the ABANDON that permits that.
-   */
-  private static boolean hasRivalVersion(Record record, long attemptId, LockRequest.Entry entry) {
-    return !Keys.isReceiptKey(entry.getKey())
-        && record.getVersion() == entry.getChange().getReplace().getExpectedVersion() + 1
-        && record.getWriter() != attemptId;
   }
 
   /** A read lock would serialize the updates of a busy record, or copy a large value twice. */

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
@@ -27,11 +28,9 @@ final class OutcomeEvidenceService {
     OutcomeEvidenceRequest request = message.getOutcomeEvidenceRequest();
     checkArgument(
         request.getAttemptId() != 0
-            && request.getCommitTimestamp() > 0
             && request.getEntriesCount() <= Records.MAX_KEY_COUNT,
-        "malformed evidence request: attempt_id %s, commit_timestamp %s, %s entries",
+        "malformed evidence request: attempt_id %s, %s entries",
         request.getAttemptId(),
-        request.getCommitTimestamp(),
         request.getEntriesCount());
     OutcomeEvidenceReply.Builder reply = OutcomeEvidenceReply.newBuilder();
     for (OutcomeEvidenceRequest.Entry entry : request.getEntriesList()) {
@@ -45,7 +44,10 @@ final class OutcomeEvidenceService {
           OutcomeEvidenceReply.Entry.newBuilder()
               .setKey(entry.getKey())
               .setVoter(replica.getVoter());
-      Decision decision = findDecision(context.rows().getRow(entry.getKey(), position), request);
+      LiveRow row = context.rows().getRow(entry.getKey(), position);
+      RecordLock lock = row.getLock(request.getAttemptId());
+      answer.setHasWrite(lock != null && isUnbrokenWrite(replica, row, lock));
+      Decision decision = findDecision(row, request);
       reply.addEntries(decision == null ? answer : answer.setDecision(decision));
     }
     if (reply.getEntriesCount() > 0) {
@@ -53,6 +55,14 @@ final class OutcomeEvidenceService {
           .peer()
           .sendReply(sender, message, Message.newBuilder().setOutcomeEvidenceReply(reply));
     }
+  }
+
+  /** A merge can bring one owner's write to a quorum that has promised to break its lock. */
+  private static boolean isUnbrokenWrite(Replica replica, LiveRow row, RecordLock lock) {
+    return lock.hasQuorumOfHolders()
+        || (lock.hasChange()
+            && !replica.getConfiguration().hasPendingRevival()
+            && !LockBreaks.blocksVotes(row.getBreakRegister(lock.getAttemptId())));
   }
 
   private @Nullable Decision findDecision(LiveRow row, OutcomeEvidenceRequest request) {

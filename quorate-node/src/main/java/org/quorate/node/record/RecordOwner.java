@@ -82,7 +82,7 @@ public final class RecordOwner {
     repairer = new RecordRepairer(context);
     breaks = new BreakAcceptor(context, holders, repairer, this::releaseRow);
     decisions = new DecisionOwner(context, this::applyOutcome);
-    voter = new LockVoter(context, holders, breaks);
+    voter = new LockVoter(context, holders);
     lockRequests = new LockService(context, holders, voter, repairer, breaker, decisions);
     context.rows().setMergeListener(this::handleMerge);
     context.replicas().addListener(this::handleReplicaChange);
@@ -93,6 +93,7 @@ public final class RecordOwner {
     releases.resumeReports();
     for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
       decisions.getAcceptor().migrateRegisters(row);
+      breaks.recordHeldWrites(row);
       locks.removeLocks(row, RecordLock::isReservation);
       watchUndecidedLocks(row);
     }
@@ -154,13 +155,6 @@ public final class RecordOwner {
     LockRequest request = message.getLockRequest();
     LockService.checkRequest(request);
     holders.observeRequest(request);
-    // An entry may get no vote, as when its large value never arrives.
-    for (LockRequest.Entry entry : request.getEntriesList()) {
-      if (entry.getChange().getBrokenLocksCount() > 0
-          && context.gate().admitRepair(entry.getKey(), message)) {
-        locks.addReportedBreaks(context.rows().getRow(entry.getKey()), entry.getChange());
-      }
-    }
     barriers.runAfterBarriers(
         message,
         Lists.transform(request.getEntriesList(), LockRequest.Entry::getKey),

@@ -49,7 +49,7 @@ final class CommitPages {
         Replica replica = context.replicas().findLatestReplica(row.getPosition());
         if (Keys.isReceiptKey(row.getKey())
             && replica != null
-            && replica.getConfiguration().hasPendingRevival()) {
+            && (replica.getConfiguration().hasPendingRevival() || row.hasExpiringDecision())) {
           page.addOpenId(row);
         }
       }

@@ -1,5 +1,6 @@
 package org.quorate.node.state;
 
+import org.quorate.protocol.Records;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -10,11 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.RecordLock;
-import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;
@@ -154,11 +153,13 @@ public final class LiveRow {
     return register != null && register.hasLockBreak() ? register : Register.getDefaultInstance();
   }
 
-  /** Returns the breaks that the next change of this key has to list. */
-  public List<BrokenLock> listBrokenLocks() {
-    return registers.isEmpty()
-        ? ImmutableList.of()
-        : BrokenLocks.listUnsettled(registers.values(), getRecord());
+  /** Returns whether an ABANDON in this receipt's row may have expired its ID. */
+  public boolean hasExpiringDecision() {
+    return Iterables.any(
+        registers.values(),
+        register ->
+            Records.expiresTransaction(register.getAccepted())
+                || Records.expiresTransaction(register.getChosen()));
   }
 
   /** Returns how many breaks are started or chosen, and wait for their attempts' outcomes. */

@@ -1,5 +1,6 @@
 package org.quorate.node.state;
 
+import org.quorate.protocol.wire.AcceptorSet;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
@@ -18,7 +19,6 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.AttemptOutcome;
-import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.LockRequest;
@@ -41,7 +41,6 @@ public final class LockTable {
   public static final long WAITER_EXPIRY_MILLIS = 4_000;
 
   private static final int LOCK_OVERHEAD_BYTES = 400;
-  private static final int BROKEN_LOCK_HEAP_BYTES = 112;
   private static final int KEY_HASH_HEAP_BYTES = 64;
 
   /** What an owner still has to do after {@link #applyDecision}. */
@@ -168,17 +167,9 @@ public final class LockTable {
     }
   }
 
-  /** Notes each break that {@code change} lists in its lock, if this owner still has that. */
-  public void addReportedBreaks(LiveRow row, Change change) {
-    change.getBrokenLocksList().forEach(reported -> addReportedBreak(row, reported));
-  }
-
-  /** Does the same for one break. */
-  public void addReportedBreak(LiveRow row, BrokenLock reported) {
-    RecordLock lock = row.getLock(reported.getAttemptId());
-    if (lock != null) {
-      updateLock(row, lock.addReportedBreak(reported));
-    }
+  /** See {@link RecordLock#addHolders}. */
+  public void addHolders(LiveRow row, RecordLock lock, AcceptorSet holders) {
+    updateLock(row, lock.addHolders(holders));
   }
 
   private static RecordLock addRequest(LiveRow row, LockRequest request, LockRequest.Entry entry) {
@@ -335,7 +326,6 @@ public final class LockTable {
     return LOCK_OVERHEAD_BYTES
         + change.getReplace().getValue().size()
         + change.getAppend().size()
-        + BROKEN_LOCK_HEAP_BYTES * change.getBrokenLocksCount()
         + KEY_HASH_HEAP_BYTES * lock.getUnorderedKeyHashes().size();
   }
 }

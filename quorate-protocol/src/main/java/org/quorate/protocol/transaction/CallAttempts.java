@@ -24,7 +24,6 @@ import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.commit.AttemptPlan;
 import org.quorate.protocol.transaction.commit.ReadPlan;
 import org.quorate.protocol.transaction.commit.ReceiptAbort;
-import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Record;
 
@@ -44,7 +43,6 @@ final class CallAttempts {
   private final Attempt.Listener listener;
   private final IdRenewal renewal;
   private final RecoveryDelay recoveryDelay;
-  private final Map<ByteString, List<BrokenLock>> reportedBreaks = new HashMap<>();
 
   /** The latest version read of each key whose value was needed. It spares a second download. */
   private final Map<ByteString, Record> knownRecords = new HashMap<>();
@@ -135,8 +133,7 @@ final class CallAttempts {
             snapshotTimestamp,
             admission,
             /* isUnprompted= */ false,
-            memberTransactionId,
-            reportedBreaks);
+            memberTransactionId);
     openAttempt = new Attempt(context, plan, listener);
     return openAttempt;
   }

@@ -42,6 +42,11 @@ final class CarriedProposal implements MessageObserver {
     replaceNextProposal(cluster, UnaryOperator.identity());
   }
 
+  /** Does so with the proposal of a recovery that has delivered the writes to their quorums. */
+  static void replaceNextProposalAsIrrevocable(SimulatedCluster cluster) {
+    replaceNextProposal(cluster, write -> write.toBuilder().setIrrevocable(true).build());
+  }
+
   static void replaceNextProposal(SimulatedCluster cluster, UnaryOperator<KeyChange> writeEditor) {
     replaceNextProposal(cluster, cluster.addClient(), writeEditor);
   }

@@ -324,7 +324,7 @@ class ForkedLockScenarioTest extends ForkScenario {
     acceptCommit(client, id, getCreationMillis(id) + timestampOffsetMillis, origin);
 
     assertChosenRecord(expectedVersion, expectedValue);
-    assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
+    assertThat(resolveOutcome(id)).isEqualTo(branchOffset == 0 ? Outcome.COMMITTED : Outcome.EXPIRED);
   }
 
   /** The lost owners are only cut off, and have granted the lock after the revival. */
@@ -342,7 +342,7 @@ class ForkedLockScenarioTest extends ForkScenario {
     acceptCommit(client, id, getCreationMillis(laterId), origin);
 
     assertChosenRecord(getFloor() + 1, "10");
-    assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
   }
 
   /** Before the revival, the lost owners had committed versions that A lacks. */
@@ -358,7 +358,7 @@ class ForkedLockScenarioTest extends ForkScenario {
     acceptCommit(addClient(), id, getCreationMillis(id), origin, readVersion);
 
     assertChosenRecord(getFloor() + 2, "ada");
-    assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
   }
 
   /** Causes handoffs until the fork's epoch is {@code offset} above that of the chosen chain. */

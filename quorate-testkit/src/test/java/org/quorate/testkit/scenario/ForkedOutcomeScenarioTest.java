@@ -134,9 +134,8 @@ class ForkedOutcomeScenarioTest extends ShardedScenario {
         .isEqualTo(Map.of(KEY, "10", otherKey, "10"));
   }
 
-  /** The real decision shard chooses a {@link CarriedProposal}, and cannot withdraw it. */
+  /** The real decision shard has accepted a {@link CarriedProposal}. */
   @Test
-  @ExpectedToFail(value = "fork-commits-refused-write", withExceptions = KnownBugError.class)
   void storedProposalWithRefusedWriteDoesNotApplyInPart() {
     startFork();
     SimulatedClient injector = cluster.addClient();
@@ -144,14 +143,9 @@ class ForkedOutcomeScenarioTest extends ShardedScenario {
     Call call = startTransferWithRefusedWrite(injector);
     call.awaitResult();
 
-    Outcome outcome = resolveOutcome(call.id());
-
-    KnownBugError.throwIf(
-        outcome == Outcome.COMMITTED
-            && cluster
-                .readRecords(List.of(KEY, otherKey))
-                .equals(Map.of(KEY, "10", otherKey, "13")));
-    assertTransferIsWhole();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "10", otherKey, "10"));
   }
 
   /** The decision shard is real, and the fork that has granted the lock stops before round 2. */

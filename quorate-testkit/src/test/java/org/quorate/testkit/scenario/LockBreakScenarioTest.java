@@ -322,7 +322,7 @@ class LockBreakScenarioTest extends Scenario {
     startCluster(3, createSettings().withoutInvariantChecks());
     dropMessages(PROBE.or(Messages.CHANGE));
     MessageRule accepts = dropMessages(BREAK_ACCEPT.and(Messages.matchRecipients(nodeB, nodeC)));
-    Call call = startOrphan();
+    Call call = startOrphan(/* isIrrevocable= */ true);
     DiskImage backup = nodeB.captureDisk();
     awaitMatches(accepts, 2);
     runSeconds(1);
@@ -419,7 +419,7 @@ class LockBreakScenarioTest extends Scenario {
     replaceMajorityWithBackup(backup);
     runSeconds(15);
     recoverShards();
-    assertThat(cluster.sumCounters()).containsKey("broken_commits_abandoned");
+    assertThat(cluster.sumCounters()).containsKey("unproven_commits_abandoned");
     return call;
   }
 
@@ -428,7 +428,12 @@ class LockBreakScenarioTest extends Scenario {
    * open until its write is answered. The client crashes just after its round 2.
    */
   private Call startOrphan() {
-    CarriedProposal.replaceNextProposal(cluster);
+    return startOrphan(/* isIrrevocable= */ false);
+  }
+
+  private Call startOrphan(boolean isIrrevocable) {
+    CarriedProposal.replaceNextProposal(
+        cluster, write -> write.toBuilder().setIrrevocable(isIrrevocable).build());
     Call call = startCommit(createBlindPut("7"));
     sentWrite =
         CarriedProposal.toDelivery(awaitMessage(Messages.CHANGE).message().getLockRequest());

@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.quorate.protocol.LockBreaks;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
@@ -157,21 +158,8 @@ class LostBreakScenarioTest extends MemberScenario {
     assertThat(readValue(ORPHAN_KEY)).isNull();
   }
 
+  /** A receives neither the write nor the proposal of the rival. */
   @Test
-  void revivalKeepsRivalWhoseWritePrecedesOrphanWrite() {
-    assertThat(reviveWithUndeliveredRival(/* isOrphanFirst= */ false))
-        .containsExactly("rival", "rival", null);
-  }
-
-  @Test
-  void revivalKeepsRivalWhoseWriteFollowsOrphanWrite() {
-    assertThat(reviveWithUndeliveredRival(/* isOrphanFirst= */ true))
-        .containsExactly("rival", "rival", null);
-  }
-
-  /** A receives neither the write nor the proposal of the rival, so nothing lists the break. */
-  @Test
-  @ExpectedToFail(value = "revival-prefers-broken-orphan", withExceptions = KnownBugError.class)
   void revivalCommitsNoStoredOrphanBesideLostRival() {
     breakLock(Orphan.WRITE);
     dropCommitsAtSurvivor();
@@ -181,40 +169,27 @@ class LostBreakScenarioTest extends MemberScenario {
 
     reviveSurvivor();
 
-    KnownBugError.throwIf("7".equals(readValue(KEY)) && "7".equals(readValue(ORPHAN_KEY)));
     assertThat(readValue(KEY)).isIn("10", "rival");
     assertThat(readValue(ORPHAN_KEY)).isNull();
   }
 
-  /**
-   * A has both as a {@link CarriedProposal}, and receives neither write until its shard is closed.
-   * Returns the values of the shared key, the rival's other key and the orphan's other key.
-   */
-  private List<@Nullable String> reviveWithUndeliveredRival(boolean isOrphanFirst) {
-    String rivalKey = "note";
+  /** A has both as a {@link CarriedProposal}, and neither's write or outcome. */
+  @Test
+  void revivalCommitsNeitherOrphanNorUndeliveredRival() {
     breakLock(Orphan.WRITE);
     CarriedProposal.replaceNextProposal(cluster);
     dropCommitsAtSurvivor();
     dropMessages(Messages.LOCK_REQUEST.or(Messages.RECOVERY).and(matchRecipients(nodeA)));
-    assertCommitted(
-        startCommit(
-            TransactionRequest.newBuilder().put(KEY, "rival").put(rivalKey, "rival").build()));
+    Call rival =
+        startCommit(TransactionRequest.newBuilder().put(KEY, "rival").put("note", "rival").build());
+    assertCommitted(rival);
     runSeconds(1);
-    replaceMajorityWithBackup(backup);
-    MessageRule laterWrites =
-        dropMessages(isOrphanFirst ? WRITE.and(orphanWrites.negate()) : orphanWrites);
-    runSeconds(15);
 
-    PendingResult<?> revival = cluster.addClient().startRecovery();
-    String firstKey = isOrphanFirst ? ORPHAN_KEY : rivalKey;
-    waitUntil(
-        () ->
-            cluster.sumCounters().containsKey("broken_commits_abandoned")
-                || Stream.of(nodeA, nodeB)
-                    .anyMatch(node -> NodeState.getStoredRecord(node, firstKey).getVersion() > 0));
-    laterWrites.remove();
-    revival.awaitResult();
-    return Arrays.asList(readValue(KEY), readValue(rivalKey), readValue(ORPHAN_KEY));
+    reviveSurvivor();
+
+    assertThat(resolveOutcome(rival.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(Arrays.asList(readValue(KEY), readValue("note"), readValue(ORPHAN_KEY)))
+        .containsExactly("10", null, null);
   }
 
   /** The rival's outcome is lost. With the orphan's lock, A has not even stored the rival's. */
@@ -226,17 +201,8 @@ class LostBreakScenarioTest extends MemberScenario {
     dropMessages(Messages.REGISTER_REQUEST.and(matchRecipients(nodeA)));
     assertCommitted(startRival(Rival.ADD, /* version= */ 1));
     runSeconds(1);
-    replaceMajorityWithBackup(backup);
-    MessageRule writes = dropMessages(orphanWrites);
-    runSeconds(15);
 
-    // The lock that lists the break ends before the orphan's write arrives.
-    PendingResult<RevivalReport> revival = cluster.addClient().startRecovery();
-    cluster.waitUntil(() -> writes.getMatchCount() > 0, Duration.ofMinutes(2));
-    waitUntil(
-        () -> cluster.getOwners(KEY).stream().noneMatch(LostBreakScenarioTest::hasSharedLock));
-    writes.remove();
-    assertThat(revival.awaitResult().failures()).isEmpty();
+    reviveSurvivor();
 
     assertThat(readValue(KEY)).isEqualTo("10");
     assertThat(readValue(ORPHAN_KEY)).isNull();
@@ -258,7 +224,7 @@ class LostBreakScenarioTest extends MemberScenario {
     assertThat(readValue(ORPHAN_KEY)).isNull();
   }
 
-  /** The rival follows the orphan's ABANDON, so it lists no break. */
+  /** The rival follows the orphan's ABANDON. */
   @Test
   void revivalAbandonsOrphanAgainIfRivalHasWrittenItsVersion() {
     breakLock(Orphan.WRITE);
@@ -269,14 +235,13 @@ class LostBreakScenarioTest extends MemberScenario {
     runSeconds(10);
     assertCommitted(startRival(Rival.PUT, /* version= */ 1));
     waitUntil(() -> NodeState.getStoredRecord(nodeA, KEY).getVersion() == 2);
-    assertThat(NodeState.getStoredRecord(nodeA, KEY).getBrokenLocksList()).isEmpty();
 
     assertRevivalKeepsRecord();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void listEndsWithOutcomeOfOrphan(boolean replacesOwners) {
+  void breakSettlesWithOutcomeOfOrphan(boolean replacesOwners) {
     breakLock(Orphan.WRITE);
     removeNetworkFaults();
     MessageRule writes = dropMessages(orphanWrites.or(orphanOutcomes));
@@ -286,7 +251,7 @@ class LostBreakScenarioTest extends MemberScenario {
     assertCommitted(startRival(Rival.PUT, /* version= */ 1));
     runSeconds(2);
     assertThat(cluster.getOwners(KEY))
-        .allMatch(owner -> NodeState.getStoredRecord(owner, KEY).getBrokenLocksCount() == 1);
+        .allMatch(owner -> countUnsettledBreaks(owner) <= 1).anyMatch(owner -> countUnsettledBreaks(owner) == 1);
 
     dropMessages(orphanOutcomes.and(matchMessage(Message::hasOutcomeAnnouncement)));
     writes.remove();
@@ -295,12 +260,13 @@ class LostBreakScenarioTest extends MemberScenario {
     runSeconds(2);
 
     assertThat(cluster.getOwners(KEY))
-        .allMatch(owner -> NodeState.getStoredRecord(owner, KEY).getBrokenLocksCount() == 0);
+        .allMatch(owner -> countUnsettledBreaks(owner) == 0);
   }
 
-  private static boolean hasSharedLock(SimulatedNode node) {
-    return NodeState.listStoredRows(node, NodeStore.Table.LOCKS, Keys.encodeKey(KEY)).stream()
-        .anyMatch(row -> row.getLocks(0).getChange().hasAdd());
+  private static long countUnsettledBreaks(SimulatedNode node) {
+    return NodeState.listStoredRows(node, NodeStore.Table.REGISTERS, Keys.encodeKey(KEY)).stream()
+        .filter(row -> LockBreaks.isUnsettled(row.getRegisters(0)))
+        .count();
   }
 
   private void breakLock(Orphan orphan) {
@@ -380,7 +346,7 @@ class LostBreakScenarioTest extends MemberScenario {
 
     assertThat(readValue(KEY)).isEqualTo(expected);
     assertThat(readValue(ORPHAN_KEY)).isNull();
-    assertThat(cluster.sumCounters().getOrDefault("broken_commits_abandoned", 0L)).isPositive();
+    assertThat(cluster.sumCounters().getOrDefault("unproven_commits_abandoned", 0L)).isPositive();
   }
 
   private void reviveSurvivor() {

@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.quorate.protocol.LockBreaks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 
@@ -17,7 +18,6 @@ import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
-import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.CommitStep;
@@ -163,11 +163,11 @@ class LostShardScenarioTest extends ShardedScenario {
     awaitLocks(KEY, 0, keyOwners.toArray(SimulatedNode[]::new));
   }
 
-  /** Each unsettled break enlarges the record, so later attempts lock their receipts first. */
+  /** Each unsettled break adds a register to the row, so later attempts lock their receipts first. */
   @Test
   void servesRecordAfterMoreOrphansThanItMayList() {
     startShardedCluster(createSettings());
-    List<SimulatedClient> clients = addClients(BrokenLocks.MAX_UNSETTLED_COUNT + 1);
+    List<SimulatedClient> clients = addClients(LockBreaks.MAX_UNSETTLED_COUNT + 1);
     SimulatedClient rival = addClient();
     decisionOwners.subList(0, 4).forEach(SimulatedNode::pause);
     for (SimulatedClient client : clients) {

@@ -51,7 +51,7 @@ class RevivalScenarioTest extends ShardedScenario {
   @Test
   void closedShardTakesWritesOfCommitThatWasInFlight() {
     startShardedCluster(createSettings().withoutInvariantChecks());
-    CarriedProposal.replaceNextProposal(cluster);
+    CarriedProposal.replaceNextProposalAsIrrevocable(cluster);
     Call call = startWriteAndLoseOwners();
     assertThat(cluster.countLocks()).isPositive();
 

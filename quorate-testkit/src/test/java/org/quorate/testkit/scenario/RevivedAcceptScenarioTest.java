@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.quorate.protocol.wire.Message;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
@@ -174,18 +175,20 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
   }
 
   /** Every store is from before the break that has overturned an earlier release's COMMIT. */
-  @Test
-  @ExpectedToFail(value = "restored-copy-revives-refused-id", withExceptions = KnownBugError.class)
-  void expiresIdThatBreakHasAbortedAfterBackupOfAllAccepts() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiresIdThatBreakHasAbortedAfterBackupOfAllAccepts(boolean oneOwnerHasWrite) {
     startCluster(3, createSettings().withoutInvariantChecks());
-    MessageRule writes = dropMessages(Messages.CHANGE.or(Messages.PROBE));
+    MessageRule writes = dropMessages(Messages.CHANGE.and(oneOwnerHasWrite ? matchRecipients(nodeA, nodeB) : envelope -> true).or(Messages.PROBE));
+    // Otherwise C would report its write, and the lock would be kept.
+    dropMessages(Messages.matchMessage(Message::hasBreakRequest).and(matchRecipients(nodeC)));
     CarriedProposal.replaceNextProposal(cluster);
     Call call = startCommit(createBlindPut("7"));
     waitUntil(() -> cluster.getNodes().stream().allMatch(node -> hasOnlyAccepted(node, call.id())));
     call.client().crash();
     cluster.runFor(Duration.ofMillis(100));
     var disks = cluster.getNodes().stream().map(SimulatedNode::captureDisk).toList();
-    awaitLocks(KEY, 0, nodeA, nodeB, nodeC);
+    awaitLocks(KEY, 0, nodeA, nodeB);
     writes.remove();
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
     for (int index = 0; index < disks.size(); index++) {
@@ -197,9 +200,8 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
 
     recoverShards();
 
-    Outcome outcome = resolveOutcome(call.id());
-    KnownBugError.throwIf(outcome == Outcome.COMMITTED);
-    assertThat(outcome).isEqualTo(Outcome.EXPIRED);
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
   }
 
   /** The restored stores are a majority, and name a quorum of acceptors. */
@@ -294,6 +296,27 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
     verifyRecord(getFloor() + 2, "7");
+  }
+
+  /** The earlier release may have reported this commit, and no store is lost. */
+  @Test
+  void keepsCarriedCommitWhoseWriteIsInAllMovedStores() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    CarriedProposal.replaceNextProposal(cluster);
+    Call call = startCommit(createBlindPut("7"));
+    waitUntil(() -> cluster.getNodes().stream().allMatch(node -> hasOnlyAccepted(node, call.id())));
+    call.client().crash();
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(cluster.getNodes()).allMatch(node -> hasOnlyAccepted(node, call.id()));
+    cluster.getNodes().forEach(node -> node.restoreFiles(node.captureDisk()));
+    runSeconds(1);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(30);
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "7");
   }
 
   /**

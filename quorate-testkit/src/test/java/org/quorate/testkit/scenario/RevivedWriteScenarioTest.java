@@ -1,5 +1,12 @@
 package org.quorate.testkit.scenario;
 
+import org.quorate.protocol.Keys;
+import org.quorate.client.revival.InDoubtList;
+import org.quorate.api.TransactionResult;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.CHANGE;
@@ -18,7 +25,6 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalReport;
 import org.quorate.protocol.Records;
-import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
@@ -115,57 +121,57 @@ class RevivedWriteScenarioTest extends ShardedScenario {
         .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
   }
 
-  /** The chosen chain has kept the lock, and has committed its write. */
-  @Test
-  void breakThatForkHasListedEndsNoWriteLock() {
-    assertThat(reviveBesideListedBreak(/* isCarried= */ false)).isEqualTo(Outcome.COMMITTED);
-    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "7");
-  }
-
-  @Test
-  @ExpectedToFail(value = "revival-on-fork-abandons-commit", withExceptions = KnownBugError.class)
-  void breakThatForkHasListedAbandonsNoCommitOfEarlierRelease() {
-    Outcome outcome = reviveBesideListedBreak(/* isCarried= */ true);
-    KnownBugError.throwIf(outcome == Outcome.ABORTED);
-    assertThat(outcome).isEqualTo(Outcome.COMMITTED);
-  }
-
-  /** Returns the outcome of a put that has its write lock, and that a rival lists as broken. */
-  private Outcome reviveBesideListedBreak(boolean isCarried) {
+  /** A majority may have acknowledged the write, or may have broken its lock. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiresAndListsRevocableCommitWithoutEvidence(boolean survivorsHaveWrite) {
     startShardedCluster(createSettings().withoutInvariantChecks());
-    MessageRule outcomes =
+    MessageRule writes =
         dropMessages(
-            Messages.OUTCOME.or(CHANGE.and(Messages.FROM_NODE)).and(matchRecipients(keyOwners)));
-    if (isCarried) {
-      CarriedProposal.replaceNextProposal(cluster);
-    }
+            CHANGE.and(matchRecipients(keyOwners.subList(0, survivorsHaveWrite ? 4 : 7))));
+    CarriedProposal.replaceNextProposal(cluster);
     SimulatedClient client = addClient();
-    Call call = startCommit(client, createRemoteId(client), createBlindPut("7"));
-    Message write = awaitMessage(CHANGE.and(matchRecipients(keyOwners))).message();
+    TransactionRequest transfer =
+        TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build();
+    Call call = startCommit(client, createRemoteId(client), transfer);
+    awaitMatches(writes, 1);
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
     runSeconds(1);
     client.crash();
-    LockRequest request = write.getLockRequest();
-    LockRequest.Entry.Builder entry =
-        request.getEntries(0).toBuilder().setMode(LockRequest.Mode.VOTE);
-    entry.setChange(
-        entry.getChange().toBuilder()
-            .addBrokenLocks(
-                BrokenLock.newBuilder()
-                    .setTransactionId(request.getTransactionId())
-                    .setAttemptId(request.getAttemptId())
-                    .setVersion(1)));
-    sendToOwners(
-        keyOwners,
-        write.toBuilder()
-            .setLockRequest(request.toBuilder().setAttemptId(1).clearEntries().addEntries(entry)));
+    writes.remove();
+    runSeconds(15);
+
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
+    runSeconds(60);
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(startCommit(addClient(), call.id(), transfer).awaitResult())
+        .isInstanceOf(TransactionResult.Expired.class);
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "10", otherKey, "10"));
+    assertThat(inDoubt.transactions())
+        .contains(
+            new InDoubtList.Transaction(
+                false, Set.of(call.id()), Set.of(Keys.encodeKey(KEY), Keys.encodeKey(otherKey))));
+  }
+
+  /** The survivors have the write lock of a commit of this release, and have missed its outcome. */
+  @Test
+  void writeLockOfSurvivorsCommits() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    MessageRule outcomes = dropMessages(Messages.OUTCOME.and(matchRecipients(keyOwners)));
+    SimulatedClient client = addClient();
+    Call call = startCommit(client, createRemoteId(client), createBlindPut("7"));
+    assertCommitted(call);
+    runSeconds(1);
     keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
     runSeconds(15);
-    PendingResult<RevivalReport> recovery = cluster.addClient().startRecovery();
-    waitUntil(() -> cluster.sumCounters().containsKey("shards_revived"));
-    runSeconds(1);
+
+    recoverShards();
     outcomes.remove();
-    assertThat(recovery.awaitResult().failures()).isEmpty();
-    return resolveOutcome(call.id());
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "7");
   }
 
   private void sendToOwners(List<SimulatedNode> owners, Message.Builder message) {
@@ -221,7 +227,7 @@ class RevivedWriteScenarioTest extends ShardedScenario {
     runSeconds(1);
     MessageRule writes =
         dropMessages(CHANGE.and(matchValue("delayed")).and(matchRecipients(keyOwners)));
-    CarriedProposal.replaceNextProposal(cluster);
+    CarriedProposal.replaceNextProposalAsIrrevocable(cluster);
     Call call = startCommit(client, createRemoteId(client), createBlindPut("delayed"));
     awaitMatches(writes, 1);
     keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
@@ -284,7 +290,7 @@ class RevivedWriteScenarioTest extends ShardedScenario {
     MessageRule writes = dropMessages(CHANGE.and(matchRecipients(keyOwners)));
     TransactionRequest transfer =
         TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build();
-    CarriedProposal.replaceNextProposal(cluster);
+    CarriedProposal.replaceNextProposalAsIrrevocable(cluster);
     Call call = startCommit(client, createRemoteId(client), transfer);
     awaitMatches(writes, 1);
     keyOwners.subList(0, 4).forEach(SimulatedNode::crash);

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.AttemptIds;
-import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
@@ -33,7 +32,6 @@ import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.transaction.paxos.RegisterCall;
 import org.quorate.protocol.wire.AttemptOutcome;
-import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.KeyChange;
@@ -91,9 +89,6 @@ public final class Attempt implements RegisterCall.Listener {
   private final ProgressSender progress;
   private final DeadlockDetector deadlocks = new DeadlockDetector(this);
 
-  /** What earlier attempts have learned. It is fixed, because a grant holds for one change. */
-  private final Map<ByteString, List<BrokenLock>> votedKeyBreaks;
-
   /** Every key for which a lock was requested. */
   private final Set<ByteString> requestedKeys = new LinkedHashSet<>();
 
@@ -135,7 +130,6 @@ public final class Attempt implements RegisterCall.Listener {
     this.proof = new OutcomeProof(plan.transactionId(), context::admitVoter);
     this.proposer = new Proposer(context, this, proof);
     this.progress = new ProgressSender(context, this);
-    this.votedKeyBreaks = ImmutableMap.copyOf(plan.reportedBreaks());
     context.requester().registerHandler(requests.getAttemptId(), this::handleNotice);
   }
 
@@ -192,11 +186,7 @@ public final class Attempt implements RegisterCall.Listener {
     endRound(AttemptState.QUEUED);
     context.countEvent("queue_waits");
     requests.permitQueueing();
-    LockRequest.Entry completed =
-        entry.hasChange()
-            ? entry.toBuilder().setChange(addBrokenLocks(entry.getKey(), entry.getChange())).build()
-            : entry;
-    QueueRound round = new QueueRound(this, completed, waitsForPredecessors, onGranted);
+    QueueRound round = new QueueRound(this, entry, waitsForPredecessors, onGranted);
     hasQueuedChange = round.hasChange();
     startRound(round);
   }
@@ -336,10 +326,8 @@ public final class Attempt implements RegisterCall.Listener {
     endRound(AttemptState.WRITING);
     Change change = RequestPlanner.createReceiptChange(receipt);
     KeyChange receiptChange = KeyChange.newBuilder().setKey(receiptKey).setChange(change).build();
-    Map<ByteString, Change> completed = new LinkedHashMap<>();
-    changes.forEach((key, planned) -> completed.put(key, addBrokenLocks(key, planned)));
     WriteSet writeSet =
-        new WriteSet(receiptChange, completed, references, valueHashes, lockedRecords);
+        new WriteSet(receiptChange, changes, references, valueHashes, lockedRecords);
     boolean isReadLocked = hasReceiptLock && writeSet.getVotedKeys().isEmpty();
     LockRequest.Builder request =
         requests.createLockRequest(isReadLocked ? 0 : requests.computeVoteTimestamp());
@@ -367,15 +355,6 @@ public final class Attempt implements RegisterCall.Listener {
               context.requester().getPolicy().computeDelayMillis(1),
               this::proposeAbortWithoutVotes);
     }
-  }
-
-  private Change addBrokenLocks(ByteString key, Change change) {
-    LockedRecord locked = lockedRecords.get(key);
-    List<BrokenLock> locks =
-        locked == null
-            ? votedKeyBreaks.getOrDefault(key, ImmutableList.of())
-            : locked.brokenLocks();
-    return locks.isEmpty() ? change : change.toBuilder().addAllBrokenLocks(locks).build();
   }
 
   /** A resolver that can send but not receive leaves the count of its votes to the other owners. */
@@ -442,13 +421,6 @@ public final class Attempt implements RegisterCall.Listener {
 
   /** Counts a vote of any round. */
   void observeVote(Peer sender, Vote vote) {
-    if (vote.getBrokenLocksCount() > 0) {
-      plan.reportedBreaks()
-          .merge(
-              vote.getKey(),
-              vote.getBrokenLocksList(),
-              (known, added) -> BrokenLocks.mergeLists(added, known));
-    }
     owners.addVote(sender, vote);
     progress.observeVote();
   }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.quorate.protocol.rpc.Admission;
-import org.quorate.protocol.wire.BrokenLock;
 
 /**
  * What all rounds of one attempt have in common.
@@ -14,7 +13,6 @@ import org.quorate.protocol.wire.BrokenLock;
  * @param admission gives the first round's requests their shedding rank
  * @param isUnprompted see {@code LockRequest.unprompted}
  * @param memberTransactionId see {@code LockRequest.member_transaction_id}
- * @param reportedBreaks the broken locks of the voted keys, which each attempt of a call adds to
  */
 public record AttemptPlan(
     ByteString transactionId,
@@ -25,5 +23,4 @@ public record AttemptPlan(
     long snapshotTimestamp,
     Admission admission,
     boolean isUnprompted,
-    ByteString memberTransactionId,
-    Map<ByteString, List<BrokenLock>> reportedBreaks) {}
+    ByteString memberTransactionId) {}

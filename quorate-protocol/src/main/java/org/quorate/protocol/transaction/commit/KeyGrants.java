@@ -10,14 +10,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
-import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Record;
@@ -136,19 +134,7 @@ final class KeyGrants {
         isFolded,
         minTimestamp,
         tally.countReplies(Vote::getExceedsDiskLimit) > 0,
-        listBrokenLocks(record, tally),
         tally.getOrigin());
-  }
-
-  /** A grant that reports no break may precede that break, unless its own record lists it. */
-  private static List<BrokenLock> listBrokenLocks(Record record, QuorumTally<Vote> tally) {
-    List<Vote> reports = tally.getReplies(grant -> grant.getBrokenLocksCount() > 0);
-    return BrokenLocks.mergeLists(
-        FluentIterable.from(reports).transformAndConcat(Vote::getBrokenLocksList),
-        Iterables.filter(
-            record.getBrokenLocksList(),
-            lock ->
-                !tally.hasQuorum(grant -> grant.getRecord().getBrokenLocksList().contains(lock))));
   }
 
   /** Returns the committed predecessors that the newest record lacks, in their order. */

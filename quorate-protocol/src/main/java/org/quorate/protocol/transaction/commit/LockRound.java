@@ -253,7 +253,7 @@ abstract class LockRound extends QuorumCall<Vote> {
       case RECOVERING, BROKEN -> Kind.RECOVERED;
       case OVERLOADED -> Kind.OVERLOADED;
       case EXPIRED -> Kind.EXPIRED;
-      case LATE, UNLISTED_BREAK, UNRECOGNIZED -> Kind.CONFLICT;
+      case LATE, UNRECOGNIZED -> Kind.CONFLICT;
     };
   }
 

@@ -1,7 +1,6 @@
 package org.quorate.protocol.transaction.commit;
 
 import java.util.List;
-import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 
@@ -13,7 +12,6 @@ import org.quorate.protocol.wire.Record;
  *     have this version
  * @param minTimestamp the lowest commit timestamp that the version and the grants permit
  * @param exceedsDiskLimit whether some owner would refuse more data
- * @param brokenLocks those that the key's change has to list
  * @param origin the configuration that has granted the lock
  */
 record LockedRecord(
@@ -22,5 +20,4 @@ record LockedRecord(
     boolean isFolded,
     long minTimestamp,
     boolean exceedsDiskLimit,
-    List<BrokenLock> brokenLocks,
     QuorumOrigin origin) {}

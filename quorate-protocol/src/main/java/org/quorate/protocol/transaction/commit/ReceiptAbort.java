@@ -129,8 +129,7 @@ public final class ReceiptAbort {
             /* snapshotTimestamp= */ 0,
             Admission.createExempt(context),
             isUnprompted,
-            /* memberTransactionId= */ ByteString.EMPTY,
-            /* reportedBreaks= */ new HashMap<>());
+            /* memberTransactionId= */ ByteString.EMPTY);
     Attempt attempt = new Attempt(context, plan, listener);
     if (isRepeated) {
       attempt.markWaited();

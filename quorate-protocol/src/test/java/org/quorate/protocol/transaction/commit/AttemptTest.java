@@ -115,8 +115,7 @@ class AttemptTest {
               /* snapshotTimestamp= */ 0,
               Admission.createExempt(owners.getContext()),
               /* isUnprompted= */ false,
-              /* memberTransactionId= */ ByteString.EMPTY,
-              /* reportedBreaks= */ new HashMap<>()),
+              /* memberTransactionId= */ ByteString.EMPTY),
           (outcome, failure) ->
               callbacks.add(
                   Records.isCommit(outcome.getDecision())

@@ -10,7 +10,6 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.ScriptedOwners;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
-import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Voter;
@@ -37,28 +36,12 @@ class KeyGrantsTest {
         .isEqualTo(expectedVersion);
   }
 
-  /** A rival's version can end the write lock of a broken attempt at an owner with no register. */
-  @ParameterizedTest
-  @CsvSource({"false, 1", "true, 0"})
-  void keepsBreakUnlessQuorumOfRecordsListsIt(boolean hasQuorum, int expectedCount) {
-    Record.Builder rival =
-        Record.newBuilder().setVersion(2).addBrokenLocks(BrokenLock.newBuilder().setAttemptId(7));
-    addGrant(Voter.newBuilder().setEpoch(1), hasQuorum ? rival : Record.newBuilder().setVersion(1));
-    addGrant(Voter.newBuilder().setEpoch(1).setIndex(1), rival);
-
-    assertThat(requireNonNull(grants.findRecord(tally)).brokenLocks()).hasSize(expectedCount);
-  }
-
   private void addGrant(Voter.Builder voter, long version) {
-    addGrant(voter, Record.newBuilder().setVersion(version));
-  }
-
-  private void addGrant(Voter.Builder voter, Record.Builder record) {
     Vote grant =
         Vote.newBuilder()
             .setKind(Vote.Kind.GRANTED)
             .setVoter(voter.setCount(3))
-            .setRecord(record)
+            .setRecord(Record.newBuilder().setVersion(version))
             .build();
     tally.addReply(grant.getVoter(), grant);
     grants.addGrant(grant);
