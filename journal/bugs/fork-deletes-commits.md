@@ -44,4 +44,4 @@ expected to fail. So is the test of an [expected version](since-continues-fork-e
 
 **In the random runs.** About one seed in 350 shows it; see [how a run is attributed](../known-issue-attribution.md).
 
-**Open conditions.** A majority of a shard's former owners returns from volume snapshots, or all of them from one of the [two restores that are only suspect](../restored-files.md), and they cannot reach the network. New clients can commit on that fork, and their commits are later set aside. A transaction across shards can apply in part. A version that was read from the fork passes as an expected version in the network.
+**Open conditions.** A majority of a shard's former owners returns from volume snapshots, or all of them from the [restore that is only suspect](../restored-files.md), and they cannot reach the network. New clients can commit on that fork, and their commits are later set aside. A transaction across shards can apply in part. A version that was read from the fork passes as an expected version in the network.

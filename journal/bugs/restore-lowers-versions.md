@@ -48,6 +48,10 @@ The other cases are trade-offs: the floor that one execution needs lowers versio
    and an imported d has no useful bound. Beyond 50 million, a revival within d µs adds the gap, and a backup without that record is case 2.
    Giving every record the version floor + 1 would too, but `import --overwrite-older` could then not tell which set-aside records are newer, and those are the only copy of the lost commits.
 
-`secondRestoreOnSlowClockRaisesVersions` is the expected failure.
+`secondRestoreOnSlowClockRaisesVersions` is the expected failure. The revival cannot refuse these cases, because each equals a first restore with correct clocks.
+
+**A client that has seen the earlier revival** does have evidence. It followed any rival once its own route was silent, and now follows one only to a higher floor
+(`runningClientReadsNoLowerVersionAfterRestoreOnSlowClock`). Otherwise its calls are unavailable until it restarts without its `routes-*` file. That also holds for a gateway.
+It does not cover a new client, or versions that were far above their floor.
 
 **Open conditions.** A revival uses the clock to choose versions above the lost ones. Versions can fall if the clocks of both the new owner and the operator are wrong at one of two revivals. They can also fall if they were ahead of the clock, which happens after an import of such versions, or after a revival of records with over 50 million commits (for 1 s for each million).

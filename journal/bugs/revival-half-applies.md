@@ -21,7 +21,7 @@ it holds a commit. The shard therefore waits until an operator, who has been sho
 
 **What was fixed around them.** A revival is refused if any survivor reaches a missing owner. The shard
 [takes the writes in flight](../revival-settlement.md) before it opens, and the command lists commits whatever the age of their ID. Owners that return set their records aside, so the missing
-writes of both cases can be read and imported. A [lock break](../lost-breaks.md) now survives with any change that follows it.
+writes of both cases can be read and imported. An attempt whose [lock is broken](../lost-breaks.md) never commits.
 
 One run's list omitted nine half-applied transactions. The simulator shows such an omission if the outcome is lost and the surviving keys have changed again
 (`RevivalSettlementScenarioTest#reportsOmissionOfCommit...`). No survivor then stores anything of that commit, and the list says so. It also names the time at which it starts.
@@ -32,8 +32,12 @@ Two leads of a design review concerned proposals of earlier releases, which carr
 its write; that is fixed (`RevivedWriteScenarioTest#deliveryContinuesAfterOtherShardHasReportedCommit`). By reading, a second revival refuses a member's carried receipt. That ID is then
 expired, which is true, so the rule stays.
 
-**A case with a fix left to try.** No survivor of the decision shard has the proposal or the outcome, one record's shard has applied the commit, and another has only the write lock.
-The closed shard abandons the attempt, although that record names it. Nobody knows the attempt's keys, so the command would have to search all shards for it before the closed shard answers. It is listed.
+**Fixed: an outcome that only a record shows.** No survivor of the decision shard has the proposal or the outcome, one record's shard has applied the commit, and another has only the write lock.
+The closed shard abandoned the attempt. Before the merge, the command now reads the undecided locks of all nodes, and then searches for records that name those attempts. The new owner stores each such `COMMIT`,
+so the other writes apply and the ID is expired (`RevivedAcceptScenarioTest#completesCommitThatOnlyRecordShows`). That costs one or two scans of every node's records, needs the full invite, and restores at most 2,048 outcomes in a shard.
+
+If the applied key has changed again, the survivors store the same as after an `ABANDON` that the lock's owners have missed. The lock cannot apply in that history, where the ID may have been refused.
+Keeping it for good would only hide the key, whose other shard already shows the commit. Such an attempt is abandoned, and listed.
 
 **Tests.** `RevivalScenarioTest.revivalKeepsTransferWhole` and
 `majorityThatIsCutOffDoesNotCommitBesideRevivedShard`, both expected to fail.

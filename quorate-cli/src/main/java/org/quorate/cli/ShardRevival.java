@@ -81,7 +81,7 @@ record ShardRevival(
 
       if (invite.getPrincipal().kind() == Principal.Kind.NODE) {
         output.println(
-            "With a node's invite, no transaction is listed. Use the full invite to get that list.");
+            "With a node's invite, no transaction is listed, and no lost outcome is restored from its records. Use the full invite for both.");
       }
       List<RevivalPlan> feasiblePlans = printPlans(client, plans, closedShards, failures);
       if (!feasiblePlans.isEmpty() || !closedShards.isEmpty()) {
@@ -177,7 +177,8 @@ record ShardRevival(
   private List<Long> executePlans(
       QuorateClient client, List<RevivalPlan> approved, List<String> failures) throws IOException {
     // The operator may have taken a long time to answer.
-    List<RevivalPlan> currentPlans = collectPlans(client);
+    NetworkStatus status = collectStatus(client);
+    List<RevivalPlan> currentPlans = createPlans(status);
     List<RevivalPlan> plans = new ArrayList<>();
     for (RevivalPlan plan : approved) {
       currentPlans.stream()
@@ -191,7 +192,8 @@ record ShardRevival(
                           + ": its owners have changed since the plan was printed; run this command again"));
     }
     errors.println("Merging the copies of %s shards".formatted(plans.size()));
-    Iterator<ReviveReply.Result> results = client.getOperatorCalls().reviveShards(plans).iterator();
+    Iterator<ReviveReply.Result> results =
+        client.getOperatorCalls().reviveShards(status, plans).iterator();
     List<Long> mergedShards = new ArrayList<>();
     for (RevivalPlan plan : plans) {
       String failure = describeFailure(results.next());
@@ -242,7 +244,10 @@ record ShardRevival(
   }
 
   private List<RevivalPlan> collectPlans(QuorateClient client) throws IOException {
-    NetworkStatus status = collectStatus(client);
+    return createPlans(collectStatus(client));
+  }
+
+  private List<RevivalPlan> createPlans(NetworkStatus status) throws IOException {
     if (status.countReachableNodes() == 0) {
       throw new IOException(
           "no node answered: start the surviving nodes, and use an invite that names one of them");

@@ -309,7 +309,7 @@ class RecoveryCommandsTest {
     List<RevivalPlan> plans = RevivalPlan.createPlans(getStatus());
     assertThat(plans).hasSizeGreaterThan(1);
     try (QuorateClient client = QuorateClient.connect(invite)) {
-      assertThat(client.getOperatorCalls().reviveShards(plans))
+      assertThat(client.getOperatorCalls().reviveShards(getStatus(), plans))
           .containsOnly(ReviveReply.Result.DONE);
     }
     waitUntil(() -> getStatus().findPendingRevivals().size() == plans.size());

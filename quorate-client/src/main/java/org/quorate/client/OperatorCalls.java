@@ -109,13 +109,13 @@ public final class OperatorCalls {
    * in the order of {@code plans}. Blocks for as long as the survivors answer and a merge
    * continues. The shards stay closed until {@link #settleShards}.
    */
-  public List<ReviveReply.Result> reviveShards(List<RevivalPlan> plans) {
+  public List<ReviveReply.Result> reviveShards(NetworkStatus status, List<RevivalPlan> plans) {
     connection.checkCallable();
     return ClientConnection.waitForResult(
         connection.<List<ReviveReply.Result>>startOperation(
             Collections.nCopies(plans.size(), ReviveReply.Result.FAILED),
             (session, callback) ->
-                RevivalBatch.reviveShards(session.getContext(), plans, callback)));
+                RevivalBatch.reviveShards(session.getContext(), status, plans, callback)));
   }
 
   /** Settles and opens the shards whose revival {@code status} shows as pending. Blocks. */

@@ -1,14 +1,13 @@
 package org.quorate.protocol;
 
-import org.quorate.protocol.wire.AcceptorSet;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.wire.AcceptorSet;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
@@ -190,7 +189,8 @@ public final class RecordLock {
 
   /** Adds {@code holders} to the owners that are known to have stored this write. */
   public RecordLock addHolders(AcceptorSet holders) {
-    return new RecordLock(wire.toBuilder().setHolders(Acceptors.mergeSets(wire.getHolders(), holders)));
+    return new RecordLock(
+        wire.toBuilder().setHolders(Acceptors.mergeSets(wire.getHolders(), holders)));
   }
 
   public RecordLock markCommitted(long timestamp) {

@@ -1,13 +1,12 @@
 package org.quorate.protocol;
 
-import com.google.common.collect.Ordering;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ComparisonChain;
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Ordering;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -174,7 +173,10 @@ public final class Records {
             .compare(record.getTimestamp(), other.getTimestamp())
             .compare(record.getWriter(), other.getWriter())
             .compare(record.getUpdater(), other.getUpdater())
-            .compare(record.getListedBreaksList(), other.getListedBreaksList(), Ordering.from(ByteString.unsignedLexicographicalComparator()).lexicographical())
+            .compare(
+                record.getListedBreaksList(),
+                other.getListedBreaksList(),
+                Ordering.from(ByteString.unsignedLexicographicalComparator()).lexicographical())
             .compareFalseFirst(record.hasValue(), other.hasValue())
             .compare(
                 record.getValue(), other.getValue(), ByteString.unsignedLexicographicalComparator())

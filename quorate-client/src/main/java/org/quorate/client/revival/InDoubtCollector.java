@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -13,21 +12,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
-import org.quorate.client.status.NodeStatus;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.CommitListReply;
-import org.quorate.protocol.wire.CommitListRequest;
-import org.quorate.protocol.wire.Message;
 
 /** Reads the pages of an {@link InDoubtList} from some nodes. */
 final class InDoubtCollector {
@@ -35,14 +27,11 @@ final class InDoubtCollector {
   private record CommitId(long timestamp, long attemptId) {}
 
   private static final int MAX_COMMIT_COUNT = 200_000;
-  private static final int MAX_PARALLEL_NODE_COUNT = 32;
-  private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
 
   private final PeerContext context;
   private final long mergedTimestamp;
-  private final CommitListRequest firstRequest;
+  private final long minTimestamp;
   private final Consumer<InDoubtList> callback;
-  private final Queue<Peer> waitingNodes = new ArrayDeque<>();
   private final Map<ByteString, InDoubtList.Transaction> lockHoldersById = new LinkedHashMap<>();
   private final NavigableMap<CommitId, InDoubtList.Transaction> commitsById =
       new TreeMap<>(
@@ -50,7 +39,6 @@ final class InDoubtCollector {
               .thenComparing(CommitId::attemptId, Long::compareUnsigned));
   private final Set<TransactionId> lostWriteIds = new LinkedHashSet<>();
   private final Set<String> omissions = new TreeSet<>();
-  private int runningCount;
 
   /** Creates a collector of all lock holders, and of the commits from {@code minTimestamp} on. */
   InDoubtCollector(
@@ -60,43 +48,35 @@ final class InDoubtCollector {
       Consumer<InDoubtList> callback) {
     this.context = context;
     this.mergedTimestamp = mergedTimestamp;
-    this.firstRequest =
-        CommitListRequest.newBuilder()
-            .setEnd(Shards.POSITION_LIMIT)
-            .setMinTimestamp(Math.max(0, minTimestamp))
-            .build();
+    this.minTimestamp = Math.max(0, minTimestamp);
     this.callback = callback;
   }
 
-  void start(List<NodeStatus> nodes) {
-    if (context.environment().network().getLocalPrincipal().kind() == Principal.Kind.NODE) {
-      omissions.add("every transaction, because only the full invite may list them");
-    } else {
-      // A record names only its last writer, so nothing shows whether such a commit exists.
-      omissions.add(
-          "any commit whose outcome is lost and whose surviving keys have all changed again;"
-              + " those keys are listed under their latest commits");
-      nodes.stream().filter(NodeStatus::isReachable).forEach(node -> waitingNodes.add(node.peer()));
-    }
-    startNodes();
+  void start(List<Peer> nodes) {
+    // A record names only its last writer, so nothing shows whether such a commit exists.
+    omissions.add(
+        CommitListScan.isPermitted(context)
+            ? "any commit whose outcome is lost and whose surviving keys have all changed again;"
+                + " those keys are listed under their latest commits"
+            : "every transaction, because only the full invite may list them");
+    new CommitListScan(
+            context,
+            minTimestamp,
+            this::addEntry,
+            node -> omissions.add("some rows of " + node + ", which stopped answering"),
+            this::reportList)
+        .start(nodes);
   }
 
-  private void startNodes() {
-    while (runningCount < MAX_PARALLEL_NODE_COUNT && !waitingNodes.isEmpty()) {
-      runningCount++;
-      requestPage(waitingNodes.remove(), firstRequest);
-    }
-    if (runningCount == 0) {
-      commitsById.values().forEach(this::mergeLockHolders);
-      commitsById.keySet().removeIf(id -> id.attemptId() == 0 && assignUpdatedKeys(id));
-      callback.accept(
-          new InDoubtList(
-              firstRequest.getMinTimestamp(),
-              ImmutableList.copyOf(
-                  Iterables.concat(lockHoldersById.values(), commitsById.values())),
-              lostWriteIds,
-              omissions));
-    }
+  private void reportList() {
+    commitsById.values().forEach(this::mergeLockHolders);
+    commitsById.keySet().removeIf(id -> id.attemptId() == 0 && assignUpdatedKeys(id));
+    callback.accept(
+        new InDoubtList(
+            minTimestamp,
+            ImmutableList.copyOf(Iterables.concat(lockHoldersById.values(), commitsById.values())),
+            lostWriteIds,
+            omissions));
   }
 
   /** An owner may still hold a lock of {@code commit}. */
@@ -127,46 +107,6 @@ final class InDoubtCollector {
     }
     candidates.forEach(candidate -> updates.ids().addAll(candidate.ids()));
     return false;
-  }
-
-  private void requestPage(Peer node, CommitListRequest request) {
-    context
-        .requester()
-        .call(
-            node,
-            Message.newBuilder().setCommitListRequest(request),
-            REQUEST_TIMEOUT_MILLIS,
-            reply -> handlePage(node, request, reply));
-  }
-
-  private void handlePage(Peer node, CommitListRequest request, @Nullable Message reply) {
-    if (reply == null || reply.getCommitListReply().getCoveredEnd() <= request.getStart()) {
-      omitNode(node);
-      return;
-    }
-    CommitListReply page = reply.getCommitListReply();
-    page.getEntriesList().forEach(this::addEntry);
-    requestNextPage(node, request, page);
-  }
-
-  private void omitNode(Peer node) {
-    omissions.add("some rows of " + node + ", which stopped answering");
-    finishNode();
-  }
-
-  private void requestNextPage(Peer node, CommitListRequest request, CommitListReply page) {
-    if (page.getCoveredEnd() < request.getEnd()) {
-      requestPage(node, request.toBuilder().setStart(page.getCoveredEnd()).build());
-    } else if (page.getNextPeriod() > request.getPeriod()) {
-      requestPage(node, firstRequest.toBuilder().setPeriod(page.getNextPeriod()).build());
-    } else {
-      finishNode();
-    }
-  }
-
-  private void finishNode() {
-    runningCount--;
-    startNodes();
   }
 
   private void addEntry(CommitListReply.Entry entry) {

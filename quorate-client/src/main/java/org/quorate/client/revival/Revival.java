@@ -1,5 +1,6 @@
 package org.quorate.client.revival;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -9,6 +10,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.RevivalIds;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply;
@@ -31,32 +33,54 @@ public final class Revival {
 
   public static final long STALL_TIMEOUT_MILLIS = 60_000;
 
+  /** Keeps an ACTIVATE request below 100 KB. */
+  private static final int MAX_COMMIT_COUNT = 2_048;
+
   private final PeerContext context;
   private final RevivalPlan plan;
   private final Configuration configuration;
+  private final List<CommitListReply.Entry> commits;
   private final Consumer<Result> callback;
   private int pendingCount;
   private Result stepResult = Result.DONE;
 
   private Revival(
-      PeerContext context, RevivalPlan plan, long revivalId, Consumer<Result> callback) {
+      PeerContext context,
+      RevivalPlan plan,
+      long revivalId,
+      List<CommitListReply.Entry> commits,
+      Consumer<Result> callback) {
     this.context = context;
     this.plan = plan;
     Route.Builder revived = plan.configuration().getRoute().toBuilder().addRevivalIds(revivalId);
     this.configuration = plan.configuration().toBuilder().setRoute(revived).build();
+    this.commits =
+        FluentIterable.from(commits)
+            .filter(commit -> LostOutcomeSearch.hasReceiptInShard(commit, plan))
+            .limit(MAX_COMMIT_COUNT)
+            .toList();
     this.callback = callback;
   }
 
   /** Passes DONE once the revived configuration is active, or else the reason why it is not. */
   public static void reviveShard(PeerContext context, RevivalPlan plan, Consumer<Result> callback) {
-    reviveShard(context, plan, RevivalIds.createId(context.environment()), callback);
+    reviveShard(
+        context, plan, RevivalIds.createId(context.environment()), ImmutableList.of(), callback);
   }
 
-  /** Like the other overload, for one of the shards that a command revives together. */
+  /**
+   * Like the other overload, for one of the shards that a command revives together.
+   *
+   * @param commits the result of its {@link LostOutcomeSearch}
+   */
   static void reviveShard(
-      PeerContext context, RevivalPlan plan, long revivalId, Consumer<Result> callback) {
+      PeerContext context,
+      RevivalPlan plan,
+      long revivalId,
+      List<CommitListReply.Entry> commits,
+      Consumer<Result> callback) {
     if (plan.isNetworkKnown()) {
-      new Revival(context, plan, revivalId, callback).startStep(Step.CHECK);
+      new Revival(context, plan, revivalId, commits, callback).startStep(Step.CHECK);
     } else {
       context.schedule(0, () -> callback.accept(Result.NETWORK_UNKNOWN));
     }
@@ -81,6 +105,9 @@ public final class Revival {
             .setConfiguration(configuration)
             .addAllDivergedPeers(Lists.transform(plan.divergedPeers(), Peer::encode))
             .addAllSources(Lists.transform(plan.survivors(), Peer::encode));
+    if (step == Step.ACTIVATE) {
+      request.addAllCommits(commits);
+    }
     ShardRoute lostRoute = plan.lostRoute();
     if (lostRoute != null) {
       request.setLostRoute(lostRoute.wire());

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import org.quorate.client.status.NetworkStatus;
 import org.quorate.protocol.routing.RevivalIds;
 import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.ReviveReply.Result;
 
 /**
@@ -22,13 +24,18 @@ public final class RevivalBatch {
   private final Consumer<List<Result>> callback;
   private final List<Result> results;
   private final long revivalId;
+  private final List<CommitListReply.Entry> commits;
   private int startedCount;
   private int finishedCount;
 
   private RevivalBatch(
-      PeerContext context, List<RevivalPlan> plans, Consumer<List<Result>> callback) {
+      PeerContext context,
+      List<RevivalPlan> plans,
+      List<CommitListReply.Entry> commits,
+      Consumer<List<Result>> callback) {
     this.context = context;
     this.plans = plans;
+    this.commits = commits;
     this.revivalId = RevivalIds.createId(context.environment());
     this.callback = callback;
     this.results = new ArrayList<>(Collections.nCopies(plans.size(), Result.PENDING));
@@ -36,8 +43,16 @@ public final class RevivalBatch {
 
   /** Passes the results of {@code plans}, in their order. */
   public static void reviveShards(
-      PeerContext context, List<RevivalPlan> plans, Consumer<List<Result>> callback) {
-    new RevivalBatch(context, plans, callback).startRevivals();
+      PeerContext context,
+      NetworkStatus status,
+      List<RevivalPlan> plans,
+      Consumer<List<Result>> callback) {
+    if (plans.isEmpty()) {
+      callback.accept(ImmutableList.of());
+      return;
+    }
+    new LostOutcomeSearch(context, plans, status.listReachablePeers())
+        .start(commits -> new RevivalBatch(context, plans, commits, callback).startRevivals());
   }
 
   private void startRevivals() {
@@ -47,6 +62,7 @@ public final class RevivalBatch {
           context,
           plans.get(index),
           revivalId,
+          commits,
           result -> {
             results.set(index, result);
             finishedCount++;

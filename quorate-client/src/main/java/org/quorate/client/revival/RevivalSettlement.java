@@ -153,7 +153,7 @@ public final class RevivalSettlement {
             mergedTimestamp,
             Math.min(minTimestamp, minLostTimestamp - RECONCILIATION_MARGIN_MICROS),
             this::openShards)
-        .start(status.nodes());
+        .start(status.listReachablePeers());
   }
 
   /** Returns why the lost chain keeps {@code configuration} from opening, or null. */

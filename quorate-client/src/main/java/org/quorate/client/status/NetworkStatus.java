@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
@@ -146,6 +147,14 @@ public record NetworkStatus(
   /** Returns the recent commits of all clients, as the reachable nodes report them. */
   public NetworkActivity computeActivity() {
     return NetworkActivity.mergeReports(nodes);
+  }
+
+  /** Returns the nodes that answered. */
+  public List<Peer> listReachablePeers() {
+    return nodes.stream()
+        .filter(NodeStatus::isReachable)
+        .map(NodeStatus::peer)
+        .collect(toImmutableList());
   }
 
   /** Returns how many nodes answered. */

@@ -468,8 +468,7 @@ final class OpenAttempt implements Recovery.Listener {
     }
     recovery.cancel();
     WriteDelivery delivery =
-        new WriteDelivery(
-            peer, commit, refusals, result -> finishDelivery(ballot, commit, result));
+        new WriteDelivery(peer, commit, refusals, result -> finishDelivery(ballot, commit, result));
     recovery = owner.submitWrites(receiptKey, delivery, writes);
   }
 

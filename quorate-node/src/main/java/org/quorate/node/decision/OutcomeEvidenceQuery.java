@@ -1,18 +1,17 @@
 package org.quorate.node.decision;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
-import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeEvidenceReply;
@@ -50,7 +49,8 @@ final class OutcomeEvidenceQuery extends QuorumCall<Boolean> {
 
   @Override
   protected Message.Builder buildRequest(List<Target<Boolean>> owned) {
-    OutcomeEvidenceRequest.Builder request = OutcomeEvidenceRequest.newBuilder().setAttemptId(attemptId);
+    OutcomeEvidenceRequest.Builder request =
+        OutcomeEvidenceRequest.newBuilder().setAttemptId(attemptId);
     for (Target<Boolean> target : owned) {
       request.addEntries(
           OutcomeEvidenceRequest.Entry.newBuilder()

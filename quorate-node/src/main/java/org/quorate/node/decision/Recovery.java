@@ -1,7 +1,5 @@
 package org.quorate.node.decision;
 
-import org.quorate.node.decision.OutcomeEvidenceQuery.Evidence;
-import org.quorate.protocol.transaction.AbortedReceipts;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -9,7 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import org.quorate.node.decision.OutcomeEvidenceQuery.Evidence;
 import org.quorate.protocol.Acceptors;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.ConfigurationId;
@@ -19,6 +17,7 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.AbortedReceipts;
 import org.quorate.protocol.transaction.paxos.RegisterCall;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
@@ -36,8 +35,8 @@ import org.quorate.protocol.wire.RegisterRequest;
  * <p>Invariant: a recovery proposes only values that no later ballot replaces: ABANDON, or a COMMIT
  * whose writes it has delivered, which it marks as irrevocable.
  *
- * <p>Invariant: once a revival or a fork may hide a break, a revocable COMMIT stays only if an owner
- * knows that outcome, or if each write already has a quorum.
+ * <p>Invariant: once a revival or a fork may hide a break, a revocable COMMIT stays only if an
+ * owner knows that outcome, or if each write already has a quorum.
  */
 final class Recovery {
   /** Receives the end of each phase. */
@@ -50,7 +49,7 @@ final class Recovery {
   }
 
   private static final Decision EXPIRING_ABANDON =
- Records.ABANDON.toBuilder().setReceipt(AbortedReceipts.EXPIRED).build();
+      Records.ABANDON.toBuilder().setReceipt(AbortedReceipts.EXPIRED).build();
 
   private final PeerContext context;
   private final ByteString transactionId;
@@ -131,7 +130,8 @@ final class Recovery {
   }
 
   /**
-   * Checks a COMMIT that was accepted before a revival, or whose write is refused, against what the owners of its keys know.
+   * Checks a COMMIT that was accepted before a revival, or whose write is refused, against what the
+   * owners of its keys know.
    *
    * @param isMinorityAccept whether lost or restored owners could have chosen ABANDON. The ID may
    *     then have been refused, so the attempt commits only if an owner shows that it has.
@@ -168,7 +168,9 @@ final class Recovery {
     return isRevocable()
         && Iterables.any(
             listRecordWrites(),
-            write -> !Keys.isReceiptKey(write.getKey()) && !evidence.writtenKeys().contains(write.getKey()));
+            write ->
+                !Keys.isReceiptKey(write.getKey())
+                    && !evidence.writtenKeys().contains(write.getKey()));
   }
 
   /** A member's receipt is delivered like a record. */

@@ -145,7 +145,8 @@ final class WriteDelivery {
                 .setEpoch(target.getEpoch())
                 .setMode(LockRequest.Mode.WRITE)
                 .setChange(write.getChange())
-                .setLockOrigin(write.getLockOrigin()).setRevocable(!write.getIrrevocable()));
+                .setLockOrigin(write.getLockOrigin())
+                .setRevocable(!write.getIrrevocable()));
       }
       // A shard that awaits an import has to take these writes, or the import waits for their
       // locks.
@@ -177,7 +178,9 @@ final class WriteDelivery {
       } else if (reply.getOutcomeReply().hasDecision()) {
         // An owner's ABANDON may come from a fork, or from a member, so it ends no chosen COMMIT.
         finishDelivery(
-            Iterables.all(changes.values(), KeyChange::getIrrevocable) ? Result.DELIVERED : Result.REFUSED);
+            Iterables.all(changes.values(), KeyChange::getIrrevocable)
+                ? Result.DELIVERED
+                : Result.REFUSED);
         return;
       }
       if (Iterables.all(getTargets(), this::isDelivered)) {

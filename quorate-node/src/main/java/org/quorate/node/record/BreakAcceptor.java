@@ -1,22 +1,19 @@
 package org.quorate.node.record;
 
-import org.quorate.protocol.Acceptors;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.quorate.api.Limits;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Acceptors;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
-import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.wire.BreakReply;
 import org.quorate.protocol.wire.BreakRequest;
@@ -112,7 +109,10 @@ final class BreakAcceptor {
     for (RecordLock lock : ImmutableList.copyOf(row.getLocks())) {
       if (lock.getChange().hasReplace()
           && !LockBreaks.blocksVotes(row.getBreakRegister(lock.getAttemptId()))) {
-        context.rows().getLockTable().addHolders(row, lock, Acceptors.createSet(replica.getVoter()));
+        context
+            .rows()
+            .getLockTable()
+            .addHolders(row, lock, Acceptors.createSet(replica.getVoter()));
       }
     }
   }

@@ -200,7 +200,8 @@ final class LockVoter {
     }
     if (replica.isBelowLockWatermark(request.getTransactionId())
         || (Keys.isReceiptKey(row.getKey())
-            && (replica.precedesRevival(Keys.getTransactionId(row.getKey())) || row.hasExpiringDecision()))) {
+            && (replica.precedesRevival(Keys.getTransactionId(row.getKey()))
+                || row.hasExpiringDecision()))) {
       return Vote.Kind.EXPIRED;
     }
     if (context.peer().clock().getMillis() > request.getExpiresAtMillis()

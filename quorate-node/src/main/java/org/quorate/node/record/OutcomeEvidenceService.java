@@ -27,8 +27,7 @@ final class OutcomeEvidenceService {
   void handleRequest(Peer sender, Message message) {
     OutcomeEvidenceRequest request = message.getOutcomeEvidenceRequest();
     checkArgument(
-        request.getAttemptId() != 0
-            && request.getEntriesCount() <= Records.MAX_KEY_COUNT,
+        request.getAttemptId() != 0 && request.getEntriesCount() <= Records.MAX_KEY_COUNT,
         "malformed evidence request: attempt_id %s, %s entries",
         request.getAttemptId(),
         request.getEntriesCount());

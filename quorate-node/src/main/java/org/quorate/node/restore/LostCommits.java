@@ -22,10 +22,11 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.AbortedReceipts;
 import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.ReviveReply.Result;
 
 /**
- * A node's part in expiring the commits whose first write only lost owners had.
+ * A node's part in handling the commits whose first write or outcome only lost owners had.
  *
  * <p>Invariant: a closed shard neither commits nor folds, so a record with the timestamp of a
  * commit, or a later one, has included that commit's write, unless it is from another branch.
@@ -85,7 +86,7 @@ final class LostCommits {
    * Gives those of {@code commits} that this node owns an expired receipt, also if it has yet to
    * learn their outcome. The attempt stays the writer, so its remaining locks end with COMMIT.
    */
-  static Result expireCommits(ShardContext context, List<CommitListReply.Entry> commits) {
+  static void expireCommits(ShardContext context, List<CommitListReply.Entry> commits) {
     for (CommitListReply.Entry commit : commits) {
       ByteString key = Keys.getReceiptKey(commit.getTransactionId());
       checkArgument(Keys.isReceiptKey(key), "transaction_id has %s bytes", key.size() - 1);
@@ -103,7 +104,31 @@ final class LostCommits {
                     .build());
       }
     }
-    return Result.DONE;
+  }
+
+  /**
+   * Stores the COMMIT of each of {@code commits} of which the merged {@code shard} has no outcome.
+   */
+  static void restoreOutcomes(
+      ShardContext context, long shard, List<CommitListReply.Entry> commits) {
+    for (CommitListReply.Entry commit : commits) {
+      LiveRow row = context.rows().getRow(Keys.getReceiptKey(commit.getTransactionId()));
+      Register register = row.getRegister(commit.getAttemptId());
+      if (Keys.isReceiptKey(row.getKey())
+          && Shards.containsPosition(shard, row.getPosition())
+          && commit.getTimestamp() > 0
+          && row.getRecord().getVersion() == 0
+          && !register.hasChosen()) {
+        context.peer().countEvent("lost_outcomes_restored");
+        context
+            .rows()
+            .putRegister(
+                row,
+                register.toBuilder()
+                    .setChosen(Records.createCommit(commit.getTimestamp()))
+                    .build());
+      }
+    }
   }
 
   private static List<Record> readRecords(RowStore rows, long position) {

@@ -73,7 +73,6 @@ public final class RevivalService {
     Route route = request.getConfiguration().getRoute();
     checkArgument(
         request.getStep() == ReviveRequest.Step.MARK_IMPORT
-                || request.getStep() == ReviveRequest.Step.EXPIRE_COMMITS
             ? Shards.isValid(route.getShard())
             : ((Configurations.decodeOwners(request.getConfiguration()).size() == 1
                         && Epochs.getGeneration(route.getEpoch()) > 0)
@@ -101,7 +100,6 @@ public final class RevivalService {
                           replica.getShard(),
                           request.getCommitsList(),
                           answer::addLostCommits));
-          case EXPIRE_COMMITS -> LostCommits.expireCommits(context, request.getCommitsList());
           case OPEN -> requestOpening(request.getConfiguration());
           case MARK_IMPORT -> requestImportMark(route, request.getExportMillis());
           case UNRECOGNIZED -> throw new IllegalArgumentException("unknown revival step");
@@ -353,8 +351,12 @@ public final class RevivalService {
         VersionFloors.computeRevivalFloor(
             pending.getVersionFloor(), highestVersion, latestTimestamp, timestamp));
     Configuration.Builder configuration = request.getConfiguration().toBuilder();
+    // Clocks that were ahead have dated IDs up to the horizon.
     configuration.setRevivalMillis(
-        Math.max(configuration.getRevivalMillis(), context.peer().clock().getIdMillis()));
+        Longs.max(
+            configuration.getRevivalMillis(),
+            context.peer().clock().getIdMillis(),
+            context.peer().clock().getHorizonMillis()));
     return request.toBuilder().setConfiguration(configuration.setPendingRevival(pending)).build();
   }
 
@@ -373,6 +375,7 @@ public final class RevivalService {
       mergeResults.put(route, result);
       return;
     }
+    LostCommits.restoreOutcomes(context, route.getShard(), request.getCommitsList());
     // Stands in for the read marks of the lost owners.
     context.readMarks().mergeMarks(context.peer().clock().getTimestamp());
     replicas.createRevivedReplica(

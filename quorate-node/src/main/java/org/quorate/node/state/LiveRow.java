@@ -1,19 +1,17 @@
 package org.quorate.node.state;
 
-import org.quorate.protocol.Records;
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.RecordLock;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;

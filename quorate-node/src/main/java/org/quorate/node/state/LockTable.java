@@ -1,6 +1,5 @@
 package org.quorate.node.state;
 
-import org.quorate.protocol.wire.AcceptorSet;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
@@ -18,6 +17,7 @@ import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.wire.AcceptorSet;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;

@@ -26,7 +26,6 @@ final class BatchFile {
   private final List<Path> foundFiles;
 
   private Path file;
-  private boolean isRenameDurable;
 
   BatchFile(Path storeDirectory) throws IOException {
     this.storeDirectory = storeDirectory;
@@ -70,11 +69,8 @@ final class BatchFile {
       LoggerFactory.getLogger(BatchFile.class)
           .debug("{} was deleted, so the next start counts the store as restored", file);
     }
-    if (!isRenameDurable) {
-      // No power cut then brings back the name that a backup of the stopped node has.
-      DurableFiles.syncFile(storeDirectory);
-      isRenameDurable = true;
-    }
+    // No power cut then brings back the name that a backup has.
+    DurableFiles.syncFile(storeDirectory);
   }
 
   long readBirthNanos() {

@@ -49,12 +49,15 @@ public final class RouteCache {
 
   /**
    * A client leaves a revival that does not answer, because all its owners may be lost. It does so
-   * before its call stalls, because a process may end with that call and store the old route.
+   * before its call stalls, because a process may end with that call and store the old route. It
+   * never leaves an opened revival for a lower version floor, because its versions would fall.
    */
   private BiPredicate<ShardRoute, Route> conflictPolicy =
       (cached, offered) ->
           isSilentFor(cached.getShard(), STALL_MILLIS / 2)
-              && RevivalIds.hasRevivalConflict(cached.wire(), offered);
+              && RevivalIds.hasRevivalConflict(cached.wire(), offered)
+              && (cached.wire().hasLostEpoch()
+                  || offered.getVersionFloor() > cached.wire().getVersionFloor());
 
   /** Where the forks that this cache has met began. No quorum of their descendants counts. */
   private final Set<Resumption> forkResumptions =

@@ -9,7 +9,6 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;

@@ -20,7 +20,7 @@ record SimulatedRecovery(
     RevivalSettlement.Options options) {
   /** Revives the shards without a quorum of which a copy is left. */
   void reviveShards(Consumer<RevivalReport> callback) {
-    statusCollector.accept(status -> mergeShards(RevivalPlan.createPlans(status), callback));
+    statusCollector.accept(status -> mergeShards(status, callback));
   }
 
   void reviveShard(RevivalPlan plan, Consumer<ReviveReply.Result> callback) {
@@ -41,10 +41,10 @@ record SimulatedRecovery(
         status -> RevivalSettlement.settleShards(context, status, options, callback));
   }
 
-  private void mergeShards(List<RevivalPlan> plans, Consumer<RevivalReport> callback) {
+  private void mergeShards(NetworkStatus status, Consumer<RevivalReport> callback) {
     List<String> failures = new ArrayList<>();
     List<RevivalPlan> approved = new ArrayList<>();
-    for (RevivalPlan plan : plans) {
+    for (RevivalPlan plan : RevivalPlan.createPlans(status)) {
       if (plan.survivors().isEmpty()) {
         failures.add("shard " + Shards.formatPrefix(plan.getShard()) + " has no copy");
       } else {
@@ -53,6 +53,7 @@ record SimulatedRecovery(
     }
     RevivalBatch.reviveShards(
         context,
+        status,
         approved,
         results -> {
           for (int index = 0; index < results.size(); index++) {

@@ -324,7 +324,8 @@ class ForkedLockScenarioTest extends ForkScenario {
     acceptCommit(client, id, getCreationMillis(id) + timestampOffsetMillis, origin);
 
     assertChosenRecord(expectedVersion, expectedValue);
-    assertThat(resolveOutcome(id)).isEqualTo(branchOffset == 0 ? Outcome.COMMITTED : Outcome.EXPIRED);
+    assertThat(resolveOutcome(id))
+        .isEqualTo(branchOffset == 0 ? Outcome.COMMITTED : Outcome.EXPIRED);
   }
 
   /** The lost owners are only cut off, and have granted the lock after the revival. */

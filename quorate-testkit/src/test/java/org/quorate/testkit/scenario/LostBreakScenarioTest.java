@@ -1,6 +1,5 @@
 package org.quorate.testkit.scenario;
 
-import org.quorate.protocol.LockBreaks;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
@@ -12,24 +11,20 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
-import org.quorate.client.revival.RevivalReport;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
-import org.quorate.testing.KnownBugError;
-import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
@@ -251,7 +246,8 @@ class LostBreakScenarioTest extends MemberScenario {
     assertCommitted(startRival(Rival.PUT, /* version= */ 1));
     runSeconds(2);
     assertThat(cluster.getOwners(KEY))
-        .allMatch(owner -> countUnsettledBreaks(owner) <= 1).anyMatch(owner -> countUnsettledBreaks(owner) == 1);
+        .allMatch(owner -> countUnsettledBreaks(owner) <= 1)
+        .anyMatch(owner -> countUnsettledBreaks(owner) == 1);
 
     dropMessages(orphanOutcomes.and(matchMessage(Message::hasOutcomeAnnouncement)));
     writes.remove();
@@ -259,8 +255,7 @@ class LostBreakScenarioTest extends MemberScenario {
     assertCommitted(startRival(Rival.PUT, /* version= */ 2));
     runSeconds(2);
 
-    assertThat(cluster.getOwners(KEY))
-        .allMatch(owner -> countUnsettledBreaks(owner) == 0);
+    assertThat(cluster.getOwners(KEY)).allMatch(owner -> countUnsettledBreaks(owner) == 0);
   }
 
   private static long countUnsettledBreaks(SimulatedNode node) {

@@ -1,6 +1,5 @@
 package org.quorate.testkit.scenario;
 
-import org.quorate.protocol.LockBreaks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 
@@ -19,6 +18,7 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.AdmissionRequest;
@@ -163,7 +163,9 @@ class LostShardScenarioTest extends ShardedScenario {
     awaitLocks(KEY, 0, keyOwners.toArray(SimulatedNode[]::new));
   }
 
-  /** Each unsettled break adds a register to the row, so later attempts lock their receipts first. */
+  /**
+   * Each unsettled break adds a register to the row, so later attempts lock their receipts first.
+   */
   @Test
   void servesRecordAfterMoreOrphansThanItMayList() {
     startShardedCluster(createSettings());

@@ -1,6 +1,5 @@
 package org.quorate.testkit.scenario;
 
-import org.quorate.protocol.wire.Message;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
@@ -26,8 +24,8 @@ import org.quorate.client.revival.InDoubtList;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -179,7 +177,11 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
   @ValueSource(booleans = {false, true})
   void expiresIdThatBreakHasAbortedAfterBackupOfAllAccepts(boolean oneOwnerHasWrite) {
     startCluster(3, createSettings().withoutInvariantChecks());
-    MessageRule writes = dropMessages(Messages.CHANGE.and(oneOwnerHasWrite ? matchRecipients(nodeA, nodeB) : envelope -> true).or(Messages.PROBE));
+    MessageRule writes =
+        dropMessages(
+            Messages.CHANGE
+                .and(oneOwnerHasWrite ? matchRecipients(nodeA, nodeB) : envelope -> true)
+                .or(Messages.PROBE));
     // Otherwise C would report its write, and the lock would be kept.
     dropMessages(Messages.matchMessage(Message::hasBreakRequest).and(matchRecipients(nodeC)));
     CarriedProposal.replaceNextProposal(cluster);
@@ -296,6 +298,41 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
     verifyRecord(getFloor() + 2, "7");
+  }
+
+  /** No survivor has a trace of the attempt. One shard has applied it, and another has its lock. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesCommitThatOnlyRecordShows(boolean isGuardedUpdate) {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    dropMessages(
+        matchRecipients(decisionOwners.subList(4, 7))
+            .and(Messages.COMMIT_PROTOCOL.or(Messages.OUTCOME)));
+    dropMessages(Messages.OUTCOME.and(matchRecipients(keyOwners)));
+    TransactionRequest.Builder request =
+        TransactionRequest.newBuilder().expect(KEY, 1).put(KEY, "7");
+    if (isGuardedUpdate) {
+      request.add(otherKey, 3, 0, 100);
+    } else {
+      request.put(otherKey, "13");
+    }
+    SimulatedClient client = addClient();
+    Call call = startCommit(client, createRemoteId(client), request.build());
+    assertCommitted(call);
+    waitUntil(() -> getStoredRecord(otherOwners.get(0), otherKey).getVersion() == 2);
+    client.crash();
+    decisionOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    runSeconds(1);
+    removeNetworkFaults();
+    runSeconds(15);
+    assertThat(keyOwners).allMatch(node -> getStoredRecord(node, KEY).getVersion() == 1);
+
+    recoverShards();
+
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(cluster.sumCounters()).containsKey("lost_outcomes_restored");
   }
 
   /** The earlier release may have reported this commit, and no store is lost. */

@@ -8,6 +8,7 @@ import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 import static org.quorate.testkit.scenario.NodeState.listStoredRows;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -147,6 +148,33 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
     runSeconds(60);
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
     assertThat(cluster.countLocks()).isZero();
+  }
+
+  /** The clocks were an hour ahead at the commit, and are corrected before the revival. */
+  @Test
+  void expiresLostIdThatFastClocksHaveDated() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofHours(1)));
+    runSeconds(120);
+    client = addClient();
+    id = client.createPortableTransactionId();
+    cluster.isolatePeers(List.of(nodeC));
+    assertCommitted(startCommit(client, id, createDecrement()));
+    client.crash();
+    nodeA.crash();
+    nodeB.crash();
+    runSeconds(1);
+    removeNetworkFaults();
+    nodeC.setClockOffset(Duration.ZERO);
+    cluster.setBootstrapNodes(List.of(nodeC));
+    cluster.addNodes(4);
+    runSeconds(120);
+
+    recoverShards();
+
+    assertThat(startCommit(addClient(), id, createDecrement()).awaitResult())
+        .isInstanceOf(TransactionResult.Expired.class);
+    assertCommitted(startCommit(createDecrement()));
   }
 
   /** The fingerprint lets a client reject another request under the ID. */

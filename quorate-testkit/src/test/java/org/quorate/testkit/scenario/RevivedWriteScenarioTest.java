@@ -1,13 +1,7 @@
 package org.quorate.testkit.scenario;
 
-import org.quorate.protocol.Keys;
-import org.quorate.client.revival.InDoubtList;
-import org.quorate.api.TransactionResult;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.CHANGE;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
@@ -17,20 +11,21 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
-import org.quorate.client.revival.RevivalReport;
+import org.quorate.client.revival.InDoubtList;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
-import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RegisterRequest;
-import org.quorate.testing.KnownBugError;
-import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -127,8 +122,7 @@ class RevivedWriteScenarioTest extends ShardedScenario {
   void expiresAndListsRevocableCommitWithoutEvidence(boolean survivorsHaveWrite) {
     startShardedCluster(createSettings().withoutInvariantChecks());
     MessageRule writes =
-        dropMessages(
-            CHANGE.and(matchRecipients(keyOwners.subList(0, survivorsHaveWrite ? 4 : 7))));
+        dropMessages(CHANGE.and(matchRecipients(keyOwners.subList(0, survivorsHaveWrite ? 4 : 7))));
     CarriedProposal.replaceNextProposal(cluster);
     SimulatedClient client = addClient();
     TransactionRequest transfer =

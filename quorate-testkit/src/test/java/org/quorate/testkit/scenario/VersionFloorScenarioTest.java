@@ -409,6 +409,28 @@ class VersionFloorScenarioTest extends MemberScenario {
     KnownBugError.throwIf(secondVersion <= version);
   }
 
+  @Test
+  void runningClientReadsNoLowerVersionAfterRestoreOnSlowClock() {
+    startWithoutNodeA();
+    nodeB.crash();
+    nodeC.crash();
+    DiskImage backup = nodeA.captureDisk();
+    runSeconds(600);
+    long version = reviveFromBackup(backup);
+    SimulatedClient client = addClient();
+    assertThat(client.readSnapshot(List.of(KEY)).get(KEY).getVersion()).isEqualTo(version);
+    nodeA.setClockOffset(Duration.ofMinutes(-5));
+    nodeA.restoreFiles(backup);
+    nodeA.start();
+    runSeconds(15);
+    recoverShards(Duration.ofMinutes(-5));
+    assertThat(getFloor()).isLessThan(version);
+
+    for (int readCount = 0; readCount < 3; readCount++) {
+      assertUnreadable(client);
+    }
+  }
+
   private void startWithTwoSurvivors() {
     startCluster(5, createSettings().withoutInvariantChecks());
     cluster.getOwners(KEY).subList(2, 5).forEach(SimulatedNode::crash);

@@ -1,8 +1,6 @@
 package org.quorate.protocol.transaction.commit;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
-import java.util.Map;
 import org.quorate.protocol.rpc.Admission;
 
 /**

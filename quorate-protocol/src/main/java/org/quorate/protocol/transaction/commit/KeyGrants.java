@@ -2,7 +2,6 @@ package org.quorate.protocol.transaction.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;

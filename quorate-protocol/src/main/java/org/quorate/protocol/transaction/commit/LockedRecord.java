@@ -1,6 +1,5 @@
 package org.quorate.protocol.transaction.commit;
 
-import java.util.List;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 

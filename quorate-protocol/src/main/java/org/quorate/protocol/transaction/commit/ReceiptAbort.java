@@ -3,7 +3,6 @@ package org.quorate.protocol.transaction.commit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.quorate.api.TransactionId;
