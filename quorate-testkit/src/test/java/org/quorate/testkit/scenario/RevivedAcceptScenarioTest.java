@@ -335,6 +335,37 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     assertThat(cluster.sumCounters()).containsKey("lost_outcomes_restored");
   }
 
+  /** Only the lost decision owners know the outcome, which a reader can learn from them. */
+  @Test
+  void revivalOfDecisionShardLowersNoVersionThatSnapshotHasShown() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    dropMessages(
+        matchRecipients(decisionOwners.subList(4, 7))
+            .and(Messages.COMMIT_PROTOCOL.or(Messages.OUTCOME)));
+    dropMessages(Messages.OUTCOME.and(matchRecipients(keyOwners)));
+    SimulatedClient client = addClient();
+    SimulatedClient reader = addClient();
+    assertCommitted(startCommit(client, createRemoteId(client), createBlindPut("7")));
+    client.crash();
+    reader.setTimeout(Duration.ofSeconds(2));
+    long shownVersion =
+        reader
+            .startSnapshot(List.of(KEY))
+            .awaitResult()
+            .map(records -> records.get(KEY).getVersion())
+            .orElse(1L);
+    reader.crash();
+    decisionOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    runSeconds(1);
+    removeNetworkFaults();
+    runSeconds(15);
+
+    recoverShards();
+
+    assertThat(addClient().readSnapshot(List.of(KEY)).get(KEY).getVersion())
+        .isGreaterThanOrEqualTo(shownVersion);
+  }
+
   /** The earlier release may have reported this commit, and no store is lost. */
   @Test
   void keepsCarriedCommitWhoseWriteIsInAllMovedStores() {

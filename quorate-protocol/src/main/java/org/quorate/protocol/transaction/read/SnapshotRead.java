@@ -32,6 +32,7 @@ import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
 import org.quorate.protocol.transaction.value.ValueDownloads;
 import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.ReadReply;
@@ -293,6 +294,9 @@ public final class SnapshotRead {
     /** Replies that wait for the outcome of a lock. */
     private final Set<ReadReply.Entry> heldEntries = new LinkedHashSet<>();
 
+    /** The latest commit of each key that any owner's reply has shown. */
+    private final Map<ByteString, Long> shownTimestamps = new HashMap<>();
+
     /** The replies that the reader has completed with such an outcome. */
     private final Set<ReadReply.Entry> completedEntries = Sets.newIdentityHashSet();
 
@@ -355,6 +359,11 @@ public final class SnapshotRead {
         if (entry.hasHoldingLock() && followsLocks) {
           heldEntries.add(entry);
         }
+        long shownTimestamp = entry.getRecord().getTimestamp();
+        for (Lock update : entry.getUpdatesList()) {
+          shownTimestamp = Math.max(shownTimestamp, update.getCommitTimestamp());
+        }
+        shownTimestamps.merge(entry.getRecord().getKey(), shownTimestamp, Math::max);
       }
       heldEntries.removeIf(
           held -> {
@@ -398,7 +407,7 @@ public final class SnapshotRead {
         return reply.setLatestTimestamp(decision.getCommitTimestamp()).build();
       }
       if (decision.getCommitTimestamp() > held.getRecord().getTimestamp()) {
-        if (!lock.hasChange()) {
+        if (!lock.hasChange() || !isKnownToOwner(held, decision.getCommitTimestamp())) {
           return null;
         }
         if (lock.isShared()) {
@@ -408,6 +417,11 @@ public final class SnapshotRead {
         }
       }
       return reply.clearIncomplete().build();
+    }
+
+    /** A revival of the decision shard abandons a commit that no owner of a record shows. */
+    private boolean isKnownToOwner(ReadReply.Entry held, long commitTimestamp) {
+      return shownTimestamps.getOrDefault(held.getRecord().getKey(), 0L) >= commitTimestamp;
     }
 
     /** Returns the outcome of {@code lock} for this read, or subscribes to it and returns null. */
