@@ -619,13 +619,7 @@ class RecoveryCommandsTest {
     runCommand(ExitCodes.SUCCESS, "export", inviteOption, full);
     Path selection =
         Files.writeString(root.resolve("selection.jsonl"), "{\"key\": \"a\", \"value\": \"1\"}");
-    QuorateNode spare = Iterables.find(nodes, node -> node.getStatus().getRolesCount() == 0);
-    invite = invite.withBootstrapAddresses(List.of("127.0.0.1:" + spare.getListenPort()));
-    // The spare node looks up the route for this client.
-    verifyRecords();
-    nodes.parallelStream().filter(node -> !node.equals(spare)).forEach(QuorateNode::close);
-    Files.writeString(root.resolve("invite"), invite.encode());
-    runCommand(ExitCodes.SUCCESS, "recover", inviteOption, "--create-empty", "--wait=0s", "--yes");
+    createEmptyShardOnSpareNode();
 
     assertThat(runCommand(ExitCodes.SUCCESS, "import", inviteOption, selection.toString()).errors())
         .contains("stay closed");
@@ -636,6 +630,30 @@ class RecoveryCommandsTest {
     runCommand(ExitCodes.SUCCESS, "import", inviteOption, full);
     assertThat(countRecords("initial")).isEqualTo(15);
     verifyRecords();
+  }
+
+  /** Two floors add up to such a version after a {@code --create-empty} with no known route. */
+  @Test
+  void importIntoEmptyShardPassesLostVersionsThatAreAheadOfClock() throws Exception {
+    startNetwork(4);
+    String inviteOption = "--invite=" + root.resolve("invite");
+    String backup = root.resolve("backup.jsonl").toString();
+    long exportedVersion = 1L << 52;
+    try (QuorateClient client = QuorateClient.connect(invite)) {
+      client.importRecords(
+          Map.of("high/0", new VersionedValue(exportedVersion, new byte[1])).entrySet().iterator(),
+          progress -> {});
+    }
+    runCommand(ExitCodes.SUCCESS, "export", inviteOption, backup);
+    writeRecords("high");
+    createEmptyShardOnSpareNode();
+
+    runCommand(ExitCodes.SUCCESS, "import", inviteOption, backup);
+
+    try (QuorateClient client = QuorateClient.connect(invite)) {
+      assertThat(client.getSnapshot(List.of("high/0")).get("high/0").getVersion())
+          .isGreaterThan(exportedVersion + 1);
+    }
   }
 
   @Test
@@ -678,6 +696,17 @@ class RecoveryCommandsTest {
     try (QuorateClient client = QuorateClient.connect(invite)) {
       assertThat(client.getSnapshot(List.of("binary")).get("binary").getBytes()).isEqualTo(binary);
     }
+  }
+
+  private void createEmptyShardOnSpareNode() throws IOException {
+    String inviteOption = "--invite=" + root.resolve("invite");
+    QuorateNode spare = Iterables.find(nodes, node -> node.getStatus().getRolesCount() == 0);
+    invite = invite.withBootstrapAddresses(List.of("127.0.0.1:" + spare.getListenPort()));
+    // The spare node looks up the route for this client.
+    verifyRecords();
+    nodes.parallelStream().filter(node -> !node.equals(spare)).forEach(QuorateNode::close);
+    Files.writeString(root.resolve("invite"), invite.encode());
+    runCommand(ExitCodes.SUCCESS, "recover", inviteOption, "--create-empty", "--wait=0s", "--yes");
   }
 
   private static String findKeyInShard(ShardRoute route) {

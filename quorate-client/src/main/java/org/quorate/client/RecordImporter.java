@@ -60,7 +60,8 @@ final class RecordImporter {
 
   private static final VersionedValue ABSENT = new VersionedValue(0, null);
 
-  private record Item(String key, VersionedValue record, boolean precedesFloors) {
+  private record Item(
+      String key, VersionedValue record, boolean precedesFloors, long exportTimestamp) {
     long getVersion() {
       // Release 0.1.0 stored higher versions. No commit follows those or the limit.
       return Math.min(record.getVersion(), Limits.MAX_IMPORTED_VERSION);
@@ -73,7 +74,8 @@ final class RecordImporter {
       }
       return precedesFloors
           ? VersionFloors.addFloor(getVersion(), route, stored.getVersion())
-          : VersionFloors.raiseVersion(getVersion(), route);
+          : VersionFloors.raiseExportedVersion(
+              getVersion(), exportTimestamp, route, stored.getVersion());
     }
 
     /**
@@ -121,6 +123,11 @@ final class RecordImporter {
   /** True if all records are from before the restore that gave this network its partitions. */
   private final boolean precedesFloors;
 
+  /**
+   * The timestamp of the latest export if all records are from this generation's, or the maximum.
+   */
+  private final long exportTimestamp;
+
   private final Consumer<ImportCounts> progressListener;
   private final Consumer<String> skippedKeyListener;
   private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
@@ -157,6 +164,10 @@ final class RecordImporter {
             Iterables.filter(
                 exports, export -> ExportOrigin.parseNetwork(export.network()).equals(network)));
     mayBeForeign = exports.isEmpty() || ownExports.size() < exports.size();
+    exportTimestamp =
+        mayBeForeign
+            ? Long.MAX_VALUE
+            : Collections.max(Lists.transform(exports, ExportSummary::timestamp));
     precedesFloors =
         !exports.isEmpty()
             && Iterables.all(exports, export -> precedesPartitions(export, connection));
@@ -226,7 +237,9 @@ final class RecordImporter {
       BiFunction<QuorateClient, List<Item>, BatchResult> task) {
     runBatches(
         Iterators.transform(
-            records, record -> new Item(record.getKey(), record.getValue(), precedesFloors)),
+            records,
+            record ->
+                new Item(record.getKey(), record.getValue(), precedesFloors, exportTimestamp)),
         Item::key,
         Item::getSize,
         limit,

@@ -114,8 +114,7 @@ public final class VersionFloors {
     long raised = raiseVersion(version, route);
     boolean isStoredUnchanged =
         raised - route.getVersionFloor() >= MAX_COMMIT_COUNT
-            && storedVersion >= raised
-            && storedVersion - raised < MAX_COMMIT_COUNT;
+            && followsByCommits(storedVersion, raised);
     if (version >= MIN_IGNORED_VERSION || isStoredUnchanged) {
       return raised;
     }
@@ -125,6 +124,26 @@ public final class VersionFloors {
             ? route.getVersionFloor()
             : route.getEarlierVersionFloors(earlierCount - 1);
     return raiseVersion(firstFloor + version, route);
+  }
+
+  /**
+   * Like {@link #raiseVersion}, for a {@code version} that this network had at {@code
+   * exportTimestamp}. A later revival may have lost its successors, and chosen a floor below it.
+   * The floor is then added, unless {@code storedVersion} shows an import that has not added it.
+   */
+  public static long raiseExportedVersion(
+      long version, long exportTimestamp, Route route, long storedVersion) {
+    boolean isAboveLaterFloor =
+        exportTimestamp / 1_000 < route.getReplacedChain().getRevivalMillis()
+            && version >= route.getVersionFloor()
+            && version < MIN_IGNORED_VERSION;
+    return isAboveLaterFloor && !followsByCommits(storedVersion, version)
+        ? route.getVersionFloor() + version
+        : raiseVersion(version, route);
+  }
+
+  private static boolean followsByCommits(long laterVersion, long version) {
+    return laterVersion >= version && laterVersion - version < MAX_COMMIT_COUNT;
   }
 
   /** Returns {@code change}, which is version-checked, with both of its versions raised. */

@@ -6,7 +6,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.protocol.wire.ReplacedChain;
 import org.quorate.protocol.wire.Route;
 
 class VersionFloorsTest {
@@ -39,6 +41,25 @@ class VersionFloorsTest {
     long revived = VersionFloors.raiseVersion(restored, route.build());
 
     assertThat(VersionFloors.addFloor(version, route.build(), revived + 1)).isEqualTo(revived);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1000, 0, true", "0, 0, false", "-1000, 3, false"})
+  void exportFromBeforeRevivalRisesAlsoAboveFloor(
+      long exportOffsetMicros, long storedLead, boolean expectsRise) {
+    long floor = 1L << 44;
+    long version = 2 * floor + 7;
+    Route route =
+        Route.newBuilder()
+            .setVersionFloor(floor)
+            .setReplacedChain(ReplacedChain.newBuilder().setRevivalMillis(TIMESTAMP / 1_000))
+            .build();
+    long storedVersion = storedLead == 0 ? floor : version + storedLead;
+
+    assertThat(
+            VersionFloors.raiseExportedVersion(
+                version, TIMESTAMP + exportOffsetMicros, route, storedVersion))
+        .isEqualTo(expectsRise ? floor + version : version);
   }
 
   /** The versions are modification times in microseconds, a year apart. */

@@ -224,12 +224,8 @@ public record RevivalPlan(
           configuration
               .setAwaitsImport(held.getAwaitsImport())
               .clearFormerOwners()
-              .addAllFormerOwners(FormerOwners.listFormerOwners(held, configuration.getRoute()))
-              .setRoute(
-                  configuration.getRoute().toBuilder()
-                      .setVersionFloor(held.getRoute().getVersionFloor())
-                      .clearEarlierVersionFloors()
-                      .addAllEarlierVersionFloors(held.getRoute().getEarlierVersionFloorsList()));
+              .addAllFormerOwners(FormerOwners.listFormerOwners(held, configuration.getRoute()));
+          copyFloors(held.getRoute(), configuration);
         }
         // A watermark of 0 is not kept, because the holder may have missed an import.
         long importMillis = held.getRoute().getImportWatermarkMillis();
@@ -247,6 +243,10 @@ public record RevivalPlan(
                 Math.max(
                     configuration.getDeleteWatermarkMillis(), held.getDeleteWatermarkMillis()));
       }
+    }
+    if (lostRoute != null && generation < 0) {
+      // An import then keeps only each version's distance from these floors.
+      copyFloors(lostRoute.wire(), configuration);
     }
     if (lostRoute != null) {
       Configuration lost = configuration.build().toBuilder().setRoute(lostRoute.wire()).build();
@@ -276,6 +276,14 @@ public record RevivalPlan(
         ImmutableList.copyOf(Lists.transform(diverged, NodeStatus::peer)),
         roleGeneration < 0 && !usesOrphan && generation >= 0,
         generation >= 0 || !status.shards().isEmpty());
+  }
+
+  private static void copyFloors(Route source, Configuration.Builder configuration) {
+    configuration.setRoute(
+        configuration.getRoute().toBuilder()
+            .setVersionFloor(source.getVersionFloor())
+            .clearEarlierVersionFloors()
+            .addAllEarlierVersionFloors(source.getEarlierVersionFloorsList()));
   }
 
   /**

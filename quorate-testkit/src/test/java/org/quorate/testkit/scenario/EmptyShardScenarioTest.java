@@ -12,6 +12,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply.Result;
@@ -54,6 +55,23 @@ class EmptyShardScenarioTest extends MemberScenario {
         startCommit(
             cluster.addClient(createMember("ada")),
             TransactionRequest.newBuilder().append(key, "a").build()));
+  }
+
+  /** An import would otherwise add the new floor to the old one, far ahead of the clock. */
+  @Test
+  void secondEmptyShardListsFloorOfFirst() {
+    long firstFloor = getFloor();
+    cluster.addNodes(7);
+    cluster.waitUntilSettled();
+    cluster.getOwners(KEY).forEach(SimulatedNode::crash);
+    runSeconds(15);
+
+    for (RevivalPlan plan :
+        RevivalPlan.createPlans(operator.getNetworkStatus(), /* createsEmpty= */ true)) {
+      assertThat(operator.startRevival(plan).awaitResult()).isEqualTo(Result.DONE);
+    }
+
+    assertThat(VersionFloors.raiseVersion(firstFloor + 7, getRoute())).isEqualTo(getFloor() + 7);
   }
 
   /** A delegation that began in another shard may still run when its node becomes an owner. */
