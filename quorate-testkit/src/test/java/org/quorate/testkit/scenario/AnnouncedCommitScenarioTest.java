@@ -7,6 +7,7 @@ import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -268,6 +269,21 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
   }
 
   @Test
+  void expiresCommitOfEarlierReleaseInEveryShard() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    TransactionId id = installOldOutcomes(1);
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
+    List<SimulatedNode> owners =
+        Collections.disjoint(keyOwners, cluster.getDecisionOwners(id)) ? keyOwners : otherOwners;
+    owners.subList(0, 4).forEach(SimulatedNode::crash);
+    runSeconds(15);
+
+    recoverShards();
+
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+  }
+
+  @Test
   void keepsCommitThatWritesNothing() {
     startCluster(3, createSettings().withoutInvariantChecks());
     Call call = startCommit(TransactionRequest.newBuilder().expect(KEY, 1).build());
@@ -403,7 +419,7 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
   @Test
   void expiresLostCommitsOnEveryPageOfReceipts() {
     startCluster(3, createSettings().withoutInvariantChecks());
-    TransactionId lastId = installOldOutcomes(5_000);
+    TransactionId lastId = installOldOutcomes(20_000);
     loseMajority(addClient());
 
     recoverShards();
@@ -414,7 +430,7 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
                 .filter(entry -> NodeStore.Table.OUTCOMES.containsKey(entry.getKey()))
                 .map(entry -> RecordCodec.decodeRecord(entry.getKey(), entry.getValue())))
         .filteredOn(receipt -> receipt.getVersion() == 2)
-        .hasSize(5_000);
+        .hasSize(20_000);
   }
 
   /** The lost owners return between the check and the opening, and the operator keeps them. */
