@@ -21,9 +21,12 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Vote;
@@ -63,8 +66,9 @@ class ForkedOutcomeScenarioTest extends ShardedScenario {
   }
 
   /** The lock on {@link #otherKey} is from a second fork, so its real owners refuse the write. */
-  @Test
-  void forkStopsAfterItsLookupAtRefusingOwner() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkStopsAfterItsLookupAtRefusingOwner(boolean isIrrevocable) {
     startFork();
     Predicate<Envelope> fromOtherOwner = envelope -> containsHost(otherOwners, envelope.sender());
     Predicate<Envelope> withOtherOwner = fromOtherOwner.or(matchRecipients(otherOwners));
@@ -72,12 +76,13 @@ class ForkedOutcomeScenarioTest extends ShardedScenario {
     dropMessages(CHANGE.and(matchSenders(client)));
     CarriedProposal.replaceNextProposal(
         cluster,
-        write ->
-            write.getKey().toStringUtf8().equals(otherKey)
-                ? write.toBuilder()
-                    .setLockOrigin(write.getLockOrigin().toBuilder().setBranch(1))
-                    .build()
-                : write);
+        write -> {
+          KeyChange.Builder edited = write.toBuilder().setIrrevocable(isIrrevocable);
+          if (write.getKey().toStringUtf8().equals(otherKey)) {
+            edited.setLockOrigin(write.getLockOrigin().toBuilder().setBranch(1));
+          }
+          return edited.build();
+        });
     crossingMessages =
         crossingMessages.or(
             matchMessage(message -> message.hasRouteRequest() || message.hasRouteUpdate()));

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
+import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -269,7 +270,10 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     }
     runSeconds(15);
 
-    recoverShards();
+    // With the full invite, the command would find the record before the recovery asks for it.
+    Principal node =
+        new Principal(Principal.Kind.NODE, "laptop", List.of(), 0, Principal.NO_EXPIRY, 0);
+    assertThat(cluster.addClient(node).startRecovery().awaitResult().failures()).isEmpty();
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
     assertThat(cluster.readRecords(List.of(KEY, otherKey)))

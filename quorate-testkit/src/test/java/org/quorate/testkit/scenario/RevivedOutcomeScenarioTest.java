@@ -212,6 +212,7 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
     reviveFrom(Evidence.CHOSEN, Evidence.NONE);
 
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    assertThat(inDoubt.lostWriteIds()).as("the IDs that were restored as committed").isEmpty();
   }
 
   @Test

@@ -273,12 +273,13 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
   void replyToLastRequestIsLost() {
     String expectedValue =
         partitionOwnerWhen(
-            () ->
-                !findOwners(
-                        held -> held.getRoute().getVersionFloor() > 0 && !held.hasPendingRevival())
-                    .isEmpty());
+            () -> !findOwners(UnopenedRevivalScenarioTest::isOpenedRevival).isEmpty());
 
     assertOneChainServes(expectedValue);
+  }
+
+  private static boolean isOpenedRevival(Configuration held) {
+    return held.getRoute().getVersionFloor() > 0 && !held.hasPendingRevival();
   }
 
   /** Returns the value of {@link #KEY} that the reported results imply. */
@@ -286,7 +287,9 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     loseMajority(3, createSettings());
     var recovery = cluster.addClient().startRecovery();
     cluster.waitUntil(condition, Duration.ofMinutes(5));
+    List<SimulatedNode> openOwners = findOwners(UnopenedRevivalScenarioTest::isOpenedRevival);
     commitDuringFault(Fault.PARTITION, survivors);
+    assertThat(findOwners(UnopenedRevivalScenarioTest::isOpenedRevival)).isEqualTo(openOwners);
     boolean hasFailed = !recovery.awaitResult().failures().isEmpty();
     assertThat(recovery.awaitResult().failures())
         .allSatisfy(failure -> assertThat(failure).contains("is unknown", "Start no lost owner"));
