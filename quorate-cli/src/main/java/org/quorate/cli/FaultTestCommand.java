@@ -1,15 +1,21 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Invite;
+import org.quorate.client.RecordClient;
+import org.quorate.client.http.FallbackClient;
+import org.quorate.client.http.QuorateHttpClient;
 import org.quorate.testkit.fault.FaultKind;
 import org.quorate.testkit.fault.FaultTest;
 import org.quorate.testkit.fault.FaultTestReport;
 import org.quorate.testkit.fault.FaultTestSettings;
+import org.quorate.testkit.fault.GatewayConnector;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -32,6 +38,12 @@ final class FaultTestCommand implements Callable<Integer> {
 
   @Option(names = "--nodes", paramLabel = "N", description = "From 3 to 30. Default: 9.")
   private int nodeCount = 9;
+
+  @Option(
+      names = "--siblings",
+      paramLabel = "N",
+      description = "Further nodes in the process of the last node, up to 7. Default: 0.")
+  private int siblingCount;
 
   @Option(
       names = "--rounds",
@@ -66,12 +78,25 @@ final class FaultTestCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
+  private static final class HttpConnector implements GatewayConnector {
+    @Override
+    public RecordClient connectHttp(Invite invite, URI gateway) throws IOException {
+      return QuorateHttpClient.connect(List.of(gateway), invite.encode());
+    }
+
+    @Override
+    public RecordClient connectFallback(Invite invite, URI gateway) throws IOException {
+      return FallbackClient.connect(invite, List.of(gateway));
+    }
+  }
+
   @Override
   public Integer call() throws IOException {
     var settings =
-        new FaultTestSettings(seed, nodeCount, roundCount, faults, maxFaultDuration, usesTmpfs);
+        new FaultTestSettings(
+            seed, nodeCount, siblingCount, roundCount, faults, maxFaultDuration, usesTmpfs);
     try (RunDirectory directory = new RunDirectory(dataDirectory)) {
-      FaultTest test = new FaultTest(settings, directory.getPath());
+      FaultTest test = new FaultTest(settings, directory.getPath(), new HttpConnector());
       directory.closeBeforeDeletion(test);
       FaultTestReport report = test.runTest();
       spec.commandLine().getOut().println(report);

@@ -3,6 +3,7 @@ package org.quorate.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -45,6 +46,17 @@ class FaultTestCommandTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void keepsPromisesWithSiblingsAndInRestoredExport(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    runFaultTest(
+        directory,
+        List.of("--nodes=3", "--siblings=3"),
+        "KILL_ALL,KILL_MINORITY,PARTITION_MINORITY,RESTORE_EXPORT",
+        "restore.retries");
+  }
+
+  @Test
   void rejectsClusterWithoutMinority() {
     CommandResult result = CommandResult.runCommand("fault-test", "--nodes=2");
 
@@ -53,13 +65,19 @@ class FaultTestCommandTest {
   }
 
   private static void runFaultTest(Path directory, String faults, String... faultCounts) {
-    CommandResult result =
-        CommandResult.runCommand(
+    runFaultTest(directory, List.of("--nodes=5"), faults, faultCounts);
+  }
+
+  private static void runFaultTest(
+      Path directory, List<String> nodeArguments, String faults, String... faultCounts) {
+    List<String> arguments =
+        Lists.newArrayList(
             "fault-test",
-            "--nodes=5",
             "--fault-duration=2s",
             "--faults=" + faults,
             "--data-directory=" + directory);
+    arguments.addAll(nodeArguments);
+    CommandResult result = CommandResult.runCommand(arguments.toArray(String[]::new));
 
     assertThat(result.exitCode()).as(result.output() + result.errors()).isZero();
     for (String count : Iterables.concat(WORKLOAD_COUNTS, List.of(faultCounts))) {

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(500);
 
   private final ClusterLayout layout;
-  private final NodeLauncher launcher;
+  private final IntFunction<NodeLauncher> launchers;
   private final Invite invite;
   private final FileChannel lockChannel;
   private final int[] ports;
@@ -60,9 +61,12 @@ public final class LocalCluster implements AutoCloseable {
   private boolean closed;
 
   private LocalCluster(
-      ClusterLayout layout, NodeLauncher launcher, Invite invite, FileChannel lockChannel) {
+      ClusterLayout layout,
+      IntFunction<NodeLauncher> launchers,
+      Invite invite,
+      FileChannel lockChannel) {
     this.layout = layout;
-    this.launcher = launcher;
+    this.launchers = launchers;
     this.invite = invite;
     this.lockChannel = lockChannel;
     ports =
@@ -80,6 +84,13 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster start(
       ClusterLayout layout, NodeLauncher launcher, @Nullable Invite joinedNetwork)
       throws IOException {
+    return start(layout, index -> launcher, joinedNetwork);
+  }
+
+  /** Like the other overload, with the launcher that {@code launchers} returns for each index. */
+  public static LocalCluster start(
+      ClusterLayout layout, IntFunction<NodeLauncher> launchers, @Nullable Invite joinedNetwork)
+      throws IOException {
     Files.createDirectories(layout.directory());
     FileChannel lockChannel =
         FileChannel.open(
@@ -91,8 +102,8 @@ public final class LocalCluster implements AutoCloseable {
       if (lockChannel.tryLock() == null) {
         throw new IOException("directory " + layout.directory() + " is in use by another process");
       }
-      Invite invite = selectNetwork(layout, launcher, joinedNetwork);
-      cluster = new LocalCluster(layout, launcher, invite, lockChannel);
+      Invite invite = selectNetwork(layout, launchers.apply(0), joinedNetwork);
+      cluster = new LocalCluster(layout, launchers, invite, lockChannel);
       cluster.startAllNodes();
       return cluster;
     } catch (IOException | RuntimeException exception) {
@@ -318,7 +329,8 @@ public final class LocalCluster implements AutoCloseable {
     checkState(!closed, "the cluster in %s is closed", layout.directory());
     Peer peer = createPeer(layout, index, ports[index]);
     Process process =
-        launcher
+        launchers
+            .apply(index)
             .createNodeCommand(
                 layout.getNodeDirectory(index), peer.formatAddress(), layout.getInviteFile())
             .redirectErrorStream(true)

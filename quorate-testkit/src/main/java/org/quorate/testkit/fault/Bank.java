@@ -33,6 +33,7 @@ import org.quorate.testkit.history.Operation;
 /** Makes, records and checks the workload's calls on behalf of any client. Thread-safe. */
 final class Bank {
   private static final int AUDIT_BATCH_SIZE = 64;
+  private static final int RESTORED_RETRY_COUNT = 20;
 
   private final RunLog log;
   private final HistoryRecorder recorder;
@@ -158,8 +159,7 @@ final class Bank {
 
   /** Reads every record and checks the final state. No transaction may be in progress. */
   synchronized void auditRecords(QuorateClient client) {
-    Set<String> keys = new LinkedHashSet<>();
-    transfers.forEach(transfer -> keys.addAll(getSnapshotKeys(transfer)));
+    Set<String> keys = collectKeys(transfers);
     Map<String, VersionedValue> records = new HashMap<>();
     for (List<String> batch : Iterables.partition(keys, AUDIT_BATCH_SIZE)) {
       long startMicros = log.getMicros();
@@ -170,6 +170,46 @@ final class Bank {
     invariants.checkRead(invariants.getSeenRecords(keys), records);
     invariants.checkFinalState(transfers, records);
     log.addCount("checks.audited_transfers", transfers.size());
+  }
+
+  synchronized List<Transfer> listAcknowledgedTransfers() {
+    return transfers.stream().filter(Transfer::isReportedCommitted).toList();
+  }
+
+  /**
+   * Checks a network that was restored from an export: it has whole transfers only, all of {@code
+   * acknowledged} among them, and applies none of their IDs again.
+   */
+  void checkRestoredRecords(QuorateClient client, List<Transfer> acknowledged) {
+    List<Transfer> started;
+    synchronized (this) {
+      started = List.copyOf(transfers);
+    }
+    Map<String, VersionedValue> records = new HashMap<>();
+    for (List<String> batch : Iterables.partition(collectKeys(started), AUDIT_BATCH_SIZE)) {
+      records.putAll(client.getSnapshot(batch));
+    }
+    BankInvariants restored = new BankInvariants(log);
+    restored.checkRead(restored.getSeenRecords(records.keySet()), records);
+    Set<Transfer> required = Set.copyOf(acknowledged);
+    List<Transfer> applied =
+        started.stream()
+            .filter(
+                transfer -> restored.checkTransfer(transfer, required.contains(transfer), records))
+            .toList();
+    for (Transfer transfer : Iterables.limit(Lists.reverse(applied), RESTORED_RETRY_COUNT)) {
+      TransactionResult result = client.commit(transfer.id, transfer.createGuardedRequest());
+      log.addCount("restore.retries", 1);
+      if (!(result instanceof TransactionResult.Expired)) {
+        log.addViolation("a retry of " + transfer + " after its import returned " + result);
+      }
+    }
+  }
+
+  private static Set<String> collectKeys(List<Transfer> transfers) {
+    Set<String> keys = new LinkedHashSet<>();
+    transfers.forEach(transfer -> keys.addAll(getSnapshotKeys(transfer)));
+    return keys;
   }
 
   private static List<String> getSnapshotKeys(Transfer transfer) {

@@ -60,6 +60,7 @@ final class DatagramRelay implements Closeable {
     final int index;
     final InetSocketAddress endpoint;
     final DatagramChannel channel;
+    boolean isMarked;
     long sentCount;
     long activeMillis;
 
@@ -85,24 +86,41 @@ final class DatagramRelay implements Closeable {
   private final ByteBuffer buffer = ByteBuffer.allocate(2_048);
   private final AtomicInteger newestClientIndex = new AtomicInteger();
   private final Thread thread = new Thread(this::relayDatagrams, "relay");
+  private final AtomicBoolean blocksMarkedClients = new AtomicBoolean();
+  private final Alias marker;
   private volatile Partition partition = Partition.NONE;
   private volatile double badFraction;
   private volatile @Nullable Interception interception;
   private volatile boolean isClosed;
 
-  /** Binds the advertised ports of nodes 0 to {@code nodeCount - 1} and starts relaying. */
-  DatagramRelay(InetAddress host, int basePort, int nodeCount, Random random) throws IOException {
+  /** Binds one port from {@code basePort} for each of {@code nodeIndexes}, and starts relaying. */
+  DatagramRelay(InetAddress host, int basePort, List<Integer> nodeIndexes, Random random)
+      throws IOException {
     this.host = host;
     this.random = random;
-    for (int index = 0; index < nodeCount; index++) {
-      openAlias(index, basePort + index + LISTEN_PORT_OFFSET, basePort + index);
+    for (int offset = 0; offset < nodeIndexes.size(); offset++) {
+      int port = basePort + offset;
+      openAlias(nodeIndexes.get(offset), port + LISTEN_PORT_OFFSET, port);
     }
+    marker = openAlias(Integer.MAX_VALUE, /* endpointPort= */ 0, /* aliasPort= */ 0);
     thread.setDaemon(true);
     thread.start();
   }
 
   void setPartition(Partition partition) {
     this.partition = partition;
+  }
+
+  /** Returns an address that never answers, and marks each client that sends to it. */
+  String getMarkerAddress() throws IOException {
+    return host.getHostAddress()
+        + ":"
+        + ((InetSocketAddress) marker.channel.getLocalAddress()).getPort();
+  }
+
+  /** Sets whether datagrams to marked clients are dropped, and returns the previous setting. */
+  boolean setMarkedClientsBlocked(boolean isBlocked) {
+    return blocksMarkedClients.getAndSet(isBlocked);
   }
 
   /** Sets the fraction that is lost, and also the fractions that are replayed and damaged. */
@@ -182,7 +200,10 @@ final class DatagramRelay implements Closeable {
       }
       source.activeMillis = nowMillis;
       source.sentCount++;
-      if (!partition.isBlocked(source.index, target.index)) {
+      if (target.equals(marker)) {
+        source.isMarked = true;
+      } else if (!partition.isBlocked(source.index, target.index)
+          && !(target.isMarked && blocksMarkedClients.get())) {
         forwardDatagram(
             source,
             target,

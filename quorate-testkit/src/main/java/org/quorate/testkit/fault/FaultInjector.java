@@ -41,6 +41,7 @@ final class FaultInjector {
   private final ServiceCheck serviceCheck;
   private final CrashCheck crashCheck;
   private final Floods floods;
+  private final ExportRestore exportRestore;
   private final List<Integer> allNodes;
   private Random random = new Random(0);
   private FaultKind kind = FaultKind.KILL_MINORITY;
@@ -57,7 +58,8 @@ final class FaultInjector {
       DatagramRelay relay,
       Disks disks,
       DirectSession probe,
-      ServiceCheck serviceCheck) {
+      ServiceCheck serviceCheck,
+      Bank bank) {
     this.settings = settings;
     this.log = log;
     this.cluster = cluster;
@@ -67,6 +69,7 @@ final class FaultInjector {
     this.serviceCheck = serviceCheck;
     crashCheck = new CrashCheck(log, disks::wasCorrupted);
     floods = new Floods(log, cluster.getInvite());
+    exportRestore = new ExportRestore(log, bank, cluster.getLayout());
     allNodes = IntStream.range(0, settings.nodeCount()).boxed().toList();
   }
 
@@ -78,7 +81,7 @@ final class FaultInjector {
   void runEpisode(FaultKind faultKind, long seed) throws IOException {
     kind = faultKind;
     random = new Random(seed);
-    List<Integer> minority = pickNodes(settings.getMinoritySize());
+    List<Integer> minority = pickMinority();
     LOGGER.info("{} s: {}, minority {}", log.getMicros() / 1_000_000, kind, minority);
     log.addCount("faults." + kind, 1);
     if (kind == FaultKind.RESTORE
@@ -144,6 +147,7 @@ final class FaultInjector {
       case OUTSIDER_FLOOD ->
           holdFlood(victim, floods.startOutsiderFlood(victim, new Random(random.nextLong())));
       case OVERLOAD -> overloadNodes();
+      case RESTORE_EXPORT -> exportRestore.restoreExport();
     }
   }
 
@@ -313,7 +317,7 @@ final class FaultInjector {
         new ClusterLayout(
             layout.directory().resolve("duplicate"),
             layout.hosts().first(),
-            layout.basePort() + layout.nodeCount(),
+            layout.basePort() + layout.nodeCount() + settings.siblingCount(),
             1);
     stopAndRestartNodes(
         List.of(index), unused -> disks.copyNode(index, spare.getNodeDirectory(0)), () -> {});
@@ -391,6 +395,17 @@ final class FaultInjector {
                 "-apc",
                 cores,
                 SystemCommands.readProcessId(cluster.getLayout(), index)));
+  }
+
+  /** The process with siblings is in most minorities. It has no duplicate, which has one port. */
+  private List<Integer> pickMinority() {
+    List<Integer> nodes = pickNodes(settings.nodeCount());
+    if (settings.siblingCount() > 0) {
+      boolean isIncluded = kind != FaultKind.DUPLICATE && random.nextInt(4) > 0;
+      int lastIndex = settings.nodeCount() - 1;
+      Collections.swap(nodes, nodes.indexOf(lastIndex), isIncluded ? 0 : lastIndex);
+    }
+    return nodes.subList(0, settings.getMinoritySize());
   }
 
   private List<Integer> pickNodes(int count) {

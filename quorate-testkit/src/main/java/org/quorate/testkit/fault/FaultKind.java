@@ -43,7 +43,9 @@ public enum FaultKind {
   /** A load far above capacity on nodes that share one core, and then the normal load on it. */
   OVERLOAD(true),
   /** A minority of which one half is restored in place while the other half is cut off. */
-  RESTORE_IN_PARTITION(false);
+  RESTORE_IN_PARTITION(false),
+  /** An export under load, from which a second network is restored. */
+  RESTORE_EXPORT(false);
 
   private final boolean isOutage;
 

@@ -1,10 +1,15 @@
 package org.quorate.testkit.fault;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,9 +18,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.quorate.api.Invite;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.cluster.ClusterLayout;
 import org.quorate.testkit.cluster.LocalCluster;
@@ -66,11 +74,13 @@ public final class FaultTest implements Closeable {
 
   private final FaultTestSettings settings;
   private final Path directory;
+  private final GatewayConnector connector;
   private final Random random;
   private final Closer resources = Closer.create();
 
   /** Prepares a run whose nodes, logs and {@code history.jsonl} go into {@code directory}. */
-  public FaultTest(FaultTestSettings settings, Path directory) {
+  public FaultTest(FaultTestSettings settings, Path directory, GatewayConnector connector) {
+    this.connector = connector;
     this.settings = settings;
     this.directory = directory;
     random = new Random(settings.seed());
@@ -95,30 +105,37 @@ public final class FaultTest implements Closeable {
             .basePort();
     ClusterLayout layout = new ClusterLayout(directory, host, basePort, settings.nodeCount());
     DatagramRelay relay =
-        resources.register(
-            new DatagramRelay(host, basePort, settings.nodeCount() + 1, createRandom()));
+        resources.register(new DatagramRelay(host, basePort, listRelayedNodes(), createRandom()));
     Disks disks = resources.register(new Disks(layout, settings.usesTmpfs()));
     disks.createDirectories();
-    LocalCluster cluster = LocalCluster.start(layout, LAUNCHER, null);
+    LocalCluster cluster = LocalCluster.start(layout, this::selectLauncher, null);
     resources.register(cluster::close);
     resources.register(cluster::killAllNodes);
     cluster.waitUntilReady(READY_TIMEOUT);
 
     try (QuorateClient client = QuorateClient.connect(cluster.getInvite());
-        DirectSession probe = new DirectSession(cluster.getInvite())) {
+        DirectSession probe = new DirectSession(cluster.getInvite());
+        FaultyProxy proxy =
+            new FaultyProxy(log, startGateway(layout), new Random(~settings.seed()));
+        GatewayClients gatewayClients =
+            new GatewayClients(
+                log, relay, client, connector, proxy.getUri(), cluster.getInvite())) {
       Bank bank = new Bank(log);
       bank.createAccounts(client);
       SettlementWatcher watcher = new SettlementWatcher(log, probe);
       try (JavaClients clients = new JavaClients(log, bank, watcher, cluster.getInvite());
-          Closeable unused = startLoad(log, bank, watcher, clients, relay, cluster.getInvite())) {
+          Closeable unused =
+              startLoad(log, bank, watcher, clients, gatewayClients, relay, cluster.getInvite())) {
         ServiceCheck serviceCheck = new ServiceCheck(log, clients.getClients());
         runEpisodes(
-            log, new FaultInjector(settings, log, cluster, relay, disks, probe, serviceCheck));
+            log,
+            new FaultInjector(settings, log, cluster, relay, disks, probe, serviceCheck, bank));
       }
       long quietEndMicros = log.getMicros() + QUIET_PERIOD.toNanos() / 1_000;
       LOGGER.info("Waiting for the unknown results to settle");
       // No read of a record may prompt a recovery before the locks are counted.
       log.waitUntil("no lock on any node", LOCK_TIMEOUT, () -> countLocks(cluster, probe) == 0);
+      gatewayClients.resolveUnknownIds();
       log.waitUntil("an outcome for every ID", SETTLEMENT_TIMEOUT, watcher::isIdle);
       log.waitUntil(
           "no lock after the last outcome", LOCK_TIMEOUT, () -> countLocks(cluster, probe) == 0);
@@ -127,6 +144,7 @@ public final class FaultTest implements Closeable {
           "no lock after the quiet period", LOCK_TIMEOUT, () -> countLocks(cluster, probe) == 0);
       log.getRecorder().recordOperation(new Operation.LockCount(countLocks(cluster, probe)));
       bank.auditRecords(client);
+      gatewayClients.auditRecords();
     } catch (UnavailableException exception) {
       log.addViolation("the audit failed: " + exception.getMessage());
     }
@@ -146,11 +164,44 @@ public final class FaultTest implements Closeable {
     resources.close();
   }
 
+  /** Returns the node of each relayed port. A duplicate, with an index of its own, has the last. */
+  private List<Integer> listRelayedNodes() {
+    List<Integer> indexes =
+        new ArrayList<>(IntStream.rangeClosed(0, settings.nodeCount()).boxed().toList());
+    indexes.addAll(
+        settings.nodeCount(),
+        Collections.nCopies(settings.siblingCount(), settings.nodeCount() - 1));
+    return indexes;
+  }
+
+  private NodeLauncher selectLauncher(int nodeIndex) {
+    return nodeIndex < settings.nodeCount() - 1
+        ? LAUNCHER
+        : LAUNCHER.withNodeArguments(List.of("--nodes=" + (1 + settings.siblingCount())));
+  }
+
+  private URI startGateway(ClusterLayout layout) throws IOException {
+    Path logFile = directory.resolve("gateway.log");
+    Process gateway =
+        LAUNCHER
+            .createCommand(
+                List.of("gateway", "--listen=127.0.0.1:0", "--invite=" + layout.getInviteFile()))
+            .redirectError(logFile.toFile())
+            .start();
+    resources.register(() -> gateway.destroyForcibly().onExit().join());
+    String url = resources.register(gateway.inputReader(UTF_8)).readLine();
+    if (url == null) {
+      throw new IOException("the gateway has exited; see " + logFile);
+    }
+    return URI.create(url);
+  }
+
   private Closeable startLoad(
       RunLog log,
       Bank bank,
       SettlementWatcher watcher,
       JavaClients clients,
+      GatewayClients gatewayClients,
       DatagramRelay relay,
       Invite invite) {
     CommandLineClient commandLine =
@@ -169,6 +220,11 @@ public final class FaultTest implements Closeable {
     tasks.add(new RepeatedTask(log, "declines", () -> clients.runDecline(declineRandom)));
     Random commandRandom = createRandom();
     tasks.add(new RepeatedTask(log, "command-line", () -> commandLine.runTransfer(commandRandom)));
+    // These take nothing from the stream that selects the faults.
+    Random gatewayRandom = new Random(settings.seed() + 1);
+    tasks.add(new RepeatedTask(log, "http", () -> gatewayClients.runHttpBooking(gatewayRandom)));
+    tasks.add(
+        new RepeatedTask(log, "fallback", () -> gatewayClients.runFallbackBooking(gatewayRandom)));
     return () -> {
       tasks.forEach(RepeatedTask::requestStop);
       tasks.forEach(RepeatedTask::close);
@@ -186,7 +242,7 @@ public final class FaultTest implements Closeable {
           injector.runEpisode(kind, random.nextLong());
         }
       }
-      for (String name : REQUIRED_COUNTS) {
+      for (String name : Iterables.concat(REQUIRED_COUNTS, GatewayClients.REQUIRED_COUNTS)) {
         log.waitUntil(name + " above 0", REQUIRED_COUNT_TIMEOUT, () -> log.getCount(name) > 0);
       }
     } catch (IOException exception) {
@@ -194,9 +250,17 @@ public final class FaultTest implements Closeable {
     }
   }
 
-  private static long countLocks(LocalCluster cluster, DirectSession probe) {
+  private long countLocks(LocalCluster cluster, DirectSession probe) {
+    ClusterLayout layout = cluster.getLayout();
+    Stream<Peer> siblings =
+        IntStream.range(0, settings.siblingCount())
+            .map(index -> layout.basePort() + layout.nodeCount() + index)
+            .mapToObj(
+                port ->
+                    new Peer(
+                        Peer.UNKNOWN_KEY, new InetSocketAddress(layout.hosts().first(), port)));
     // A node that does not answer counts as one lock, because it may hold some.
-    return cluster.getRunningNodes().values().stream()
+    return Stream.concat(cluster.getRunningNodes().values().stream(), siblings)
         .mapToLong(
             node ->
                 probe

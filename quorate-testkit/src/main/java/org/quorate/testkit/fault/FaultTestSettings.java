@@ -10,6 +10,7 @@ import org.quorate.protocol.Shards;
  * The parameters of a {@link FaultTest}.
  *
  * @param seed selects the faults and the transactions; the timing of processes is not repeatable
+ * @param siblingCount the further nodes in the process of the last node
  * @param roundCount how many times each of {@code faults} is injected
  * @param maxFaultDuration the longest time for which a fault is held after it is injected
  * @param usesTmpfs whether each node has a small tmpfs, which needs the right to mount
@@ -17,6 +18,7 @@ import org.quorate.protocol.Shards;
 public record FaultTestSettings(
     long seed,
     int nodeCount,
+    int siblingCount,
     int roundCount,
     List<FaultKind> faults,
     Duration maxFaultDuration,
@@ -27,6 +29,11 @@ public record FaultTestSettings(
         nodeCount >= 3 && nodeCount <= 30,
         "node count must be between 3 and 30, got %s",
         nodeCount);
+    checkArgument(
+        siblingCount >= 0 && siblingCount <= Math.min(7, 30 - nodeCount),
+        "sibling count must be between 0 and %s, got %s",
+        Math.min(7, 30 - nodeCount),
+        siblingCount);
     checkArgument(roundCount > 0, "round count must be positive, got %s", roundCount);
     checkArgument(
         maxFaultDuration.toSeconds() >= 1 && maxFaultDuration.toSeconds() <= 600,
