@@ -2,10 +2,13 @@ package org.quorate.testkit.simulation.swarm;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -14,6 +17,7 @@ import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Partitions;
 import org.quorate.protocol.Shards;
 import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.history.Execution;
@@ -30,6 +34,9 @@ import org.quorate.testkit.simulation.swarm.RollbackObserver.Answer;
 final class AnswerFilter {
   private static final long NO_CLIENT = -1;
 
+  /** A history has only the end of a peek, which starts at most this long before. */
+  private static final long PEEK_TIMEOUT_MICROS = 20_000_000;
+
   private final Map<Long, ByteString> keysByClient = new HashMap<>();
   private final List<Answer> discarded;
 
@@ -41,7 +48,49 @@ final class AnswerFilter {
   }
 
   List<Operation> filterHistory(List<Operation> history) {
-    return history.stream().flatMap(this::filterOperation).toList();
+    List<String> allKeys =
+        history.stream()
+            .flatMap(
+                operation ->
+                    operation instanceof Operation.Call call
+                        ? listKeys(call).stream()
+                        : Stream.empty())
+            .distinct()
+            .toList();
+    return history.stream()
+        .flatMap(
+            operation ->
+                operation instanceof Operation.Changes page
+                    ? Stream.of(filterChanges(page, allKeys))
+                    : filterOperation(operation))
+        .toList();
+  }
+
+  /**
+   * The feed starts over after a fork, but it cannot see that a rollback has erased a read mark.
+   * The keys in the shard of such a mark count as reported by the last page.
+   */
+  private Operation.Changes filterChanges(Operation.Changes page, List<String> allKeys) {
+    if (!page.caughtUp()) {
+      return page;
+    }
+    Set<String> keys = new LinkedHashSet<>(page.keys());
+    for (Answer answer : discarded) {
+      if (!answer.needsQuorum()
+          && answer.transactionId().isEmpty()
+          && answer.recipientKey().equals(keysByClient.get(page.client()))) {
+        allKeys.stream()
+            .filter(key -> containsKey(answer.reply().role().getShard(), Keys.encodeKey(key)))
+            .forEach(keys::add);
+      }
+    }
+    return new Operation.Changes(
+        page.client(),
+        page.startMicros(),
+        page.endMicros(),
+        List.copyOf(keys),
+        page.keyHashes(),
+        /* caughtUp= */ true);
   }
 
   private Stream<Operation> filterOperation(Operation operation) {
@@ -51,7 +100,7 @@ final class AnswerFilter {
     if (operation instanceof Operation.Settlement peek) {
       // The run resolves the ID afterwards, and that outcome is judged by its own replies.
       return Stream.of(
-          hasAnswer(NO_CLIENT, peek.id(), shard -> false, 0, peek.latestMicros())
+          isPeekDiscarded(peek)
               ? new Operation.Settlement(
                   peek.id(), peek.earliestMicros(), peek.latestMicros(), Outcome.UNKNOWN)
               : peek);
@@ -63,17 +112,12 @@ final class AnswerFilter {
               read.client(), null, matchShards(read.reads()), read.startMicros(), read.endMicros());
     } else if (operation instanceof Operation.Page page) {
       isDiscarded =
-          hasAnswer(page.client(), null, shard -> true, page.startMicros(), page.endMicros());
-    } else if (operation instanceof Operation.Changes page) {
-      // The feed starts over after a fork, but it cannot see that a rollback has erased a read
-      // mark.
-      isDiscarded =
-          page.caughtUp()
-              && discarded.stream()
-                  .anyMatch(
-                      answer ->
-                          !answer.needsQuorum()
-                              && answer.recipientKey().equals(keysByClient.get(page.client())));
+          hasAnswer(
+              page.client(),
+              null,
+              matchPartitionShards(page.partition()),
+              page.startMicros(),
+              page.endMicros());
     } else if (operation instanceof Operation.WatchEvent event) {
       isDiscarded =
           hasAnswer(
@@ -94,20 +138,52 @@ final class AnswerFilter {
     return isDiscarded ? Stream.empty() : Stream.of(operation);
   }
 
-  Operation.Call filterCall(Operation.Call call) {
-    // A read can cause a refusal, but only that of the receipt can report a commit.
-    LongPredicate isReadShard =
-        call.result() == CallResult.COMMITTED ? matchReceiptShard(call.id()) : shard -> true;
-    boolean isDiscarded =
-        call.result() != CallResult.NONE
+  /** A fork must have answered about the ID, and have been asked for its receipt at that time. */
+  private boolean isPeekDiscarded(Operation.Settlement peek) {
+    long endMicros = peek.latestMicros();
+    return hasAnswer(NO_CLIENT, peek.id(), shard -> false, 0, endMicros)
+        && keysByClient.keySet().stream()
+            .anyMatch(
+                client ->
+                    hasAnswer(
+                        client,
+                        peek.id(),
+                        matchReceiptShard(peek.id()),
+                        endMicros - PEEK_TIMEOUT_MICROS,
+                        endMicros));
+  }
+
+  private CallResult filterResult(Operation.Call call) {
+    if (call.result() == CallResult.NONE) {
+      return call.result();
+    }
+    if (hasAnswer(
+        call.client(),
+        call.id(),
+        matchReceiptShard(call.id()),
+        call.startMicros(),
+        call.endMicros())) {
+      return CallResult.UNKNOWN;
+    }
+    // The read of a record can give a refusal a wrong reason, but the call must still not commit.
+    return call.result().isRefused()
             && hasAnswer(
-                call.client(), call.id(), isReadShard, call.startMicros(), call.endMicros());
+                call.client(),
+                null,
+                matchKeyShards(listKeys(call)),
+                call.startMicros(),
+                call.endMicros())
+        ? CallResult.REFUSED_UNAVAILABLE
+        : call.result();
+  }
+
+  Operation.Call filterCall(Operation.Call call) {
     return new Operation.Call(
         call.client(),
         call.id(),
         call.startMicros(),
         call.endMicros(),
-        isDiscarded ? CallResult.UNKNOWN : call.result(),
+        filterResult(call),
         Lists.transform(call.executions(), execution -> filterExecution(call, execution)));
   }
 
@@ -132,7 +208,30 @@ final class AnswerFilter {
   }
 
   private static LongPredicate matchShards(List<Read> reads) {
-    return shard -> reads.stream().anyMatch(read -> containsKey(shard, Keys.encodeKey(read.key())));
+    return matchKeyShards(Lists.transform(reads, Read::key));
+  }
+
+  private static LongPredicate matchKeyShards(Collection<String> keys) {
+    return shard -> keys.stream().anyMatch(key -> containsKey(shard, Keys.encodeKey(key)));
+  }
+
+  private static LongPredicate matchPartitionShards(String partition) {
+    long start = Partitions.computeStart(Keys.encodeKey(partition));
+    return shard ->
+        Shards.getStart(shard) < start + Partitions.POSITION_COUNT && start < Shards.getEnd(shard);
+  }
+
+  private static Set<String> listKeys(Operation.Call call) {
+    Set<String> keys = new LinkedHashSet<>();
+    for (Execution execution : call.executions()) {
+      execution.reads().forEach(read -> keys.add(read.key()));
+      Request request = execution.request();
+      if (request != null) {
+        keys.addAll(request.expected().keySet());
+        request.writes().forEach(write -> keys.add(write.key()));
+      }
+    }
+    return keys;
   }
 
   private static LongPredicate matchReceiptShard(UUID id) {

@@ -25,6 +25,9 @@ import org.quorate.testkit.simulation.network.SimulatedHost;
 final class ClusterHealth {
   private static final long MAX_CLOCK_ERROR_MILLIS = 5_000;
 
+  /** Covers the errors of clocks that count as right, and half the round trip of a slow sample. */
+  static final long NETWORK_TIME_TOLERANCE_MILLIS = MAX_CLOCK_ERROR_MILLIS + 15_000;
+
   private final SimulatedCluster cluster;
   private final Multiset<SimulatedNode> impairedNodes = HashMultiset.create();
   private final Map<SimulatedHost, Long> lastFaultMillis = new HashMap<>();

@@ -28,12 +28,19 @@ final class ConflictObserver implements MessageObserver {
   /** In the order of their first heartbeats. */
   private final Set<RoleId> roles = new LinkedHashSet<>();
 
+  private long firstStopMillis = Long.MAX_VALUE;
+  private boolean hasSeenReport;
+
   ConflictObserver(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
 
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
+    hasSeenReport |= message.hasConflictReport();
+    if (hasSeenReport && firstStopMillis == Long.MAX_VALUE && hasStoppedNode()) {
+      firstStopMillis = cluster.getQueue().getMillis();
+    }
     for (Heartbeat.Entry entry : message.getHeartbeat().getEntriesList()) {
       // A member's client may forge heartbeats.
       if (!sender.isOutboundOnly()
@@ -58,6 +65,16 @@ final class ConflictObserver implements MessageObserver {
       }
     }
     return cluster.getShardMap().getEntries().isEmpty() ? List.copyOf(stoppedRoutes) : List.of();
+  }
+
+  /** Returns whether a conflict had stopped a node at {@code millis}. */
+  boolean hasStoppedBy(long millis) {
+    return firstStopMillis <= millis;
+  }
+
+  private boolean hasStoppedNode() {
+    return cluster.getNodes().stream()
+        .anyMatch(node -> node.getCounters().getCounts().containsKey("conflict_stops"));
   }
 
   private List<Route> listLatestRivalRoutes() {

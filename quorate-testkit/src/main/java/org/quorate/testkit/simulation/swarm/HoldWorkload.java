@@ -34,9 +34,6 @@ final class HoldWorkload {
   private static final int CHANGE_COUNT = 60;
   private static final List<String> SUBJECTS = List.of("ines", "jon", "kim");
 
-  /** Covers the clock errors that {@link ClusterHealth} tolerates, and slow samples of the time. */
-  private static final long TIME_TOLERANCE_MILLIS = 10_000;
-
   private static final long NO_EXPIRY = Long.MAX_VALUE;
 
   static final List<String> KEYS =
@@ -112,7 +109,7 @@ final class HoldWorkload {
       return;
     }
     long latestMillis = commitMillisById.getOrDefault(change.id(), getTrueMillis());
-    if (previous.expiryMillis() <= latestMillis + TIME_TOLERANCE_MILLIS) {
+    if (previous.expiryMillis() <= latestMillis + ClusterHealth.NETWORK_TIME_TOLERANCE_MILLIS) {
       counters.increment("holds_replaced_after_expiry");
     } else if (previous.expiryMillis() != NO_EXPIRY && health.hadWrongClockMajority()) {
       counters.increment("holds_replaced_under_wrong_clocks");

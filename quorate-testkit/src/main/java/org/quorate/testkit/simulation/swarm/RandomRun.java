@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -30,10 +29,6 @@ public final class RandomRun {
   private static final Duration WORKLOAD_END_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  /** The failures that follow if no shard serves after the faults. */
-  private static final Set<String> OUTAGE_KINDS =
-      Set.of("not_resumed", "late_settlement", "unsettled_id", "unresolved_id", "not_committed");
-
   private final long seed;
   private final RunPlan plan;
   private final RunExtensions extensions;
@@ -45,6 +40,7 @@ public final class RandomRun {
   private final FaultInjector faults;
   private final ForkedLockCheck forkedLocks = new ForkedLockCheck();
   private long outageEndMicros = Operation.NEVER;
+  private long progressDeadlineMillis;
   private @Nullable String knownIssue;
 
   /** Draws the run of {@code seed}. */
@@ -132,10 +128,23 @@ public final class RandomRun {
         seed, cluster.getQueue().getEventCount(), counters.getCounts(), failure, knownIssue);
   }
 
+  /** Returns whether {@code failure} follows if no shard serves, and a conflict came in time. */
   private boolean isOutageAfterFork(@Nullable Throwable failure) {
-    return faults.getKnownIssue() != null
-        && failure instanceof SimulationFailure outage
-        && OUTAGE_KINDS.contains(outage.getKind());
+    if (faults.getKnownIssue() == null || !(failure instanceof SimulationFailure outage)) {
+      return false;
+    }
+    long nowMillis = cluster.getQueue().getMillis();
+    return switch (outage.getKind()) {
+      case "not_resumed", "unsettled_id" -> conflicts.hasStoppedBy(progressDeadlineMillis);
+      case "late_settlement" ->
+          conflicts.hasStoppedBy(nowMillis - SettlementMonitor.SAMPLE_INTERVAL_MILLIS);
+      case "unresolved_id", "not_committed" -> conflicts.hasStoppedBy(nowMillis);
+      default -> false;
+    };
+  }
+
+  private void startProgressDeadline() {
+    progressDeadlineMillis = cluster.getQueue().getMillis() + SettlementMonitor.BOUND_MILLIS;
   }
 
   private void runPhases() {
@@ -201,6 +210,7 @@ public final class RandomRun {
     workload.refreshStaleAddresses();
     outageEndMicros = cluster.getQueue().getMicros();
     ProgressCheck progress = new ProgressCheck(cluster, workload, counters);
+    startProgressDeadline();
     progress.checkResumption();
     waitFor(
         "no_result",
@@ -214,12 +224,14 @@ public final class RandomRun {
                 && (members == null || members.isFinished()));
 
     cluster.logEvent("progress check starts");
+    startProgressDeadline();
     progress.checkSettlement(lockGrants.getAcknowledgedIds(cluster.getRunningNodes()), rollbacks);
     settlement.finish();
     progress.checkCommits();
     progress.checkOldClients();
     cluster.waitUntilSettled();
     // Every fork has stopped by now.
+    rollbacks.checkServingRoutes();
     cluster.startAgreementChecks();
     if (plan.hasShortRetention()) {
       progress.retryOldIds(Duration.ofMillis(2 * plan.retentionMillis()));
@@ -255,7 +267,7 @@ public final class RandomRun {
       cluster.addNodes(plan.nodeCount());
       return;
     }
-    cluster.getNetwork().addObserver(new MachineCheck(cluster));
+    cluster.getNetwork().addObserver(new MachineCheck(cluster, faults.getHealth()));
     for (int siblingCount : extensions.siblingCounts()) {
       cluster.addMachine(1 + siblingCount);
       counters.add("siblings_started", siblingCount);

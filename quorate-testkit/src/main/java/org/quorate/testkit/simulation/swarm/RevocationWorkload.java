@@ -12,12 +12,14 @@ import org.quorate.api.Principal;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.wire.CredentialRejection;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RevocationNotice;
 import org.quorate.protocol.wire.RouteRequest;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.testkit.simulation.network.SimulatedInvites;
@@ -46,6 +48,7 @@ final class RevocationWorkload implements MessageObserver {
   private final Map<SimulatedNode, Long> confirmingIncarnations = new LinkedHashMap<>();
 
   private int unfinishedCount = COMMIT_COUNT;
+  private boolean isRejected;
 
   RevocationWorkload(SimulatedCluster cluster, Counters counters) {
     this.cluster = cluster;
@@ -72,7 +75,7 @@ final class RevocationWorkload implements MessageObserver {
   }
 
   boolean isFinished() {
-    return unfinishedCount == 0;
+    return unfinishedCount == 0 || !member.isRunning();
   }
 
   @Override
@@ -84,6 +87,20 @@ final class RevocationWorkload implements MessageObserver {
         && listIntactConfirmers().stream().anyMatch(node -> node.getHost().equals(sender))) {
       throw new SimulationFailure(
           "revoked_member_served", sender + " has sent it a " + message.getBodyCase());
+    }
+  }
+
+  /**
+   * A public client ends its session once nodes reject it, and a simulated one would retry forever.
+   */
+  @Override
+  public void observeDelivery(Envelope envelope) {
+    if (envelope.recipient().equals(member.getHost())
+        && envelope.message().getCredentialRejection().getCause()
+            == CredentialRejection.Cause.REVOKED
+        && !isRejected) {
+      isRejected = true;
+      cluster.getQueue().scheduleMillis(choices.drawLogUniform(1, 5_000), member::crash);
     }
   }
 
@@ -165,6 +182,9 @@ final class RevocationWorkload implements MessageObserver {
 
   /** The append needs a delegate. */
   private void startCommit(String value) {
+    if (!member.isRunning()) {
+      return;
+    }
     TransactionRequest.Builder request = TransactionRequest.newBuilder().put(KEYS.get(0), value);
     if (choices.drawChance(0.5)) {
       request.append(KEYS.get(1), value + ";");

@@ -21,6 +21,7 @@ import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
+import org.quorate.testkit.simulation.runtime.SimulationFailure;
 import org.quorate.testkit.simulation.swarm.ReplyOrder.Reply;
 
 /**
@@ -48,6 +49,7 @@ final class RollbackObserver implements MessageObserver {
 
   private final SimulatedCluster cluster;
   private final ReplyOrder order = new ReplyOrder();
+  private final NetworkChain network = new NetworkChain();
   private final List<Answer> answers = new ArrayList<>();
   private final Map<SimulatedHost, Reply> latestReplies = new HashMap<>();
   private final Map<ByteString, ByteString> memberIdsByDelegateId = new HashMap<>();
@@ -71,7 +73,27 @@ final class RollbackObserver implements MessageObserver {
     stoppedRoutes = routes;
   }
 
+  /** Returns the routes of the network's chain, also while a fork serves in its place. */
   List<Route> listChosenRoutes() {
+    return network.mergeRoutes(listServingRoutes());
+  }
+
+  /** Throws {@link SimulationFailure} if a fork serves. Every fork must have stopped. */
+  void checkServingRoutes() {
+    for (Route route : listServingRoutes()) {
+      if (network.hasDiverged(route)) {
+        throw new SimulationFailure(
+            "fork_replaced_network",
+            "shard '%s' epoch %d is on branch %s, which has left the network's chain"
+                .formatted(
+                    Shards.formatPrefix(route.getShard()),
+                    route.getEpoch(),
+                    Branches.formatBranch(route)));
+      }
+    }
+  }
+
+  private List<Route> listServingRoutes() {
     return stoppedRoutes.isEmpty() ? cluster.getShardMap().listRoutes() : stoppedRoutes;
   }
 
@@ -89,6 +111,9 @@ final class RollbackObserver implements MessageObserver {
     // A member's client may forge replies.
     if (sender.isOutboundOnly()) {
       return;
+    }
+    if (message.hasHandoff()) {
+      network.recordHandoff(message.getHandoff(), !replyCountsByRollback.isEmpty());
     }
     long nowMicros = cluster.getQueue().getMicros();
     recordDelegation(message.getLockRequest());

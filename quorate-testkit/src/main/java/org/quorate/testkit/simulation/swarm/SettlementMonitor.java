@@ -34,7 +34,7 @@ import org.quorate.testkit.simulation.swarm.LockGrantObserver.NodeGrant;
 final class SettlementMonitor implements MessageObserver {
   static final long BOUND_MILLIS = 30_000;
 
-  private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
+  static final long SAMPLE_INTERVAL_MILLIS = 1_000;
 
   private final SimulatedCluster cluster;
   private final QuorumMonitor quorums;

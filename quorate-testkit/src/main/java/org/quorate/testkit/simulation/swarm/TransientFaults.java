@@ -93,6 +93,10 @@ final class TransientFaults {
       List<SimulatedNode> machine = context.listMachineNodes(node);
       if (shiftedNodes.addAll(machine)) {
         shiftClock(machine, isCommon ? commonError : drawClockError());
+        // Siblings that start together first sample each other's clocks.
+        if (machine.size() > 1 && choices.drawChance(0.5)) {
+          machine.forEach(SimulatedNode::restart);
+        }
       }
     }
     shiftClock(List.of(choices.drawElement(cluster.getClients())), drawClockError());

@@ -29,10 +29,13 @@ class ConflictObserverTest {
     Route networkRoute = getRoute(founders.get(2));
     assertThat(conflicts.listStoppedRoutes()).isEmpty();
 
+    long healMillis = cluster.getQueue().getMillis();
     cluster.getNetwork().healPartitions();
     cluster.runFor(Duration.ofSeconds(30));
 
     assertThat(conflicts.listStoppedRoutes()).containsExactly(networkRoute);
+    assertThat(conflicts.hasStoppedBy(healMillis - 1)).isFalse();
+    assertThat(conflicts.hasStoppedBy(cluster.getQueue().getMillis())).isTrue();
   }
 
   /** Both chains resume the epoch in which the founders were stopped. */

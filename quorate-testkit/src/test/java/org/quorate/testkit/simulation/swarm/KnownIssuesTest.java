@@ -122,6 +122,25 @@ class KnownIssuesTest {
   }
 
   @Test
+  void rejectsForkThatServesInPlaceOfNetwork() {
+    startFork(/* recordsTrigger= */ true);
+    SimulatedClient client = cluster.addClient();
+    assertThat(
+            client
+                .commit(TransactionRequest.newBuilder().put(OTHER_KEY, "chosen").build())
+                .isCommitted())
+        .isTrue();
+    rollbacks.checkServingRoutes();
+
+    cluster.getNodes().stream().skip(2).forEach(SimulatedNode::crash);
+
+    assertThat(rollbacks.listForkedAnswers())
+        .noneMatch(answer -> answer.recipientKey().equals(client.getHost().getPublicKey()));
+    assertThatThrownBy(rollbacks::checkServingRoutes)
+        .hasMessageStartingWith("fork_replaced_network");
+  }
+
+  @Test
   void attributesCommitThatRollbackHasErased() {
     eraseCommit();
 
