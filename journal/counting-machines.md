@@ -26,9 +26,9 @@
 `RandomMachineScenarioTest` gives 3 or 4 machines up to 8 nodes each. It crashes, cuts off and restores one machine at a time, gives it a wrong clock,
 retires a sibling or adds one behind a firewall. Seeds 1 to 45 pass, and the 24 seeds of CI fail without the fix of the clocks,
 the leave, the probes, the prefixes or the participants. Its client writes between the faults and during some, never concurrently.
+`simulate` and `fault-test` [have siblings too](random-run-coverage.md).
 
 ## What is left
 
-- `simulate` and `fault-test` still start no siblings.
 - A planner sees its 16 to 48 closest nodes. Among machines of 16 nodes it can miss a machine of one.
 - `leave` on the last machine of a network retires its siblings before it refuses the first node. No shard is lost.

@@ -7,13 +7,17 @@ the settlement checks demanded the receipt of an ID that only the fork had locke
 **The trigger.** A restored node resumes a role outside the fault model. After a block-level rollback, the rolled-back and silent owners must be
 no minority of a configuration in its image. A restore of files is no trigger.
 
-**The rule.** `RollbackObserver` logs every reply of an owner. After that trigger, a reply is a *fork's* if the final routes do not descend from
-its configuration, or if a later configuration of theirs had replied before. A reply is *erased* if its sender was rolled back past it, and the
+**The rule.** `RollbackObserver` logs every reply of an owner. After that trigger, a reply is a *fork's* if the network's chain does not descend from
+its configuration, or if a later configuration of that chain had replied before. A reply is *erased* if its sender was rolled back past it, and the
 final routes continue from a resumption of that configuration.
 
+- `NetworkChain` has the configurations from before the trigger, and their successors without a resumption. Serving routes count only if they continue it.
+  If one that has left it serves at the end, the run fails as `fork_replaced_network`. The nodes' choice still decides between two chains that both resume after the trigger.
 - `AnswerFilter` removes a read, or makes a result unknown, only if that operation got a quorum of a fork's replies while it ran. A read reply counts only for a snapshot, a watch event or an execution
-  that has a key in its shard, and for a commit or a resolution whose receipt is there. Pages and refusals still accept any shard. One owner's outcome
+  that has a key in its shard, and for a commit or a resolution whose receipt is there. A page needs a shard of its partition. One owner's outcome
   is believed, so one counts. Every request stays in the history, with the versions that it read.
+- A refusal after a fork's read of one of its keys loses only its reason, so it must still not apply. A peek is removed only if a fork has answered about its ID, and in the peek's last 20 s.
+  An erased reply to the change feed excuses the keys of its shard, and no others.
 - If the rest is valid, the run is `fork-deletes-commits`. If it is valid only without the erased replies too, it is `unwitnessed-rollback`.
   Otherwise the run fails with the violations that remain.
 - Two other violations let the run go on: an ID that only a fork has locked has no receipt (`settlement_forked`), and a fork's result of a member's
@@ -21,7 +25,7 @@ final routes continue from a resumption of that configuration.
 - If the chosen chain locks such an ID later, its 30 s start no earlier than that.
 - A run in which no shard serves after the faults is [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md) if two chains
   have stopped each other. `ConflictObserver` tells the older one by its heartbeats.
-  The history is still checked, with the older chain as the chosen one. No other kind of failure is attributed.
+  A node must have stopped before the deadline that the run has missed. The history is still checked, with the older chain as the chosen one, but has no final audit. No other kind of failure is attributed.
 
 **What it can still hide.** A wrong answer to an operation that a fork's quorum has answered too, unless it leaves a trace in the records.
 `ForkedLockCheck` and `OldEpochCheck` cover some such cases. The first also fails a run in which the chosen chain serves a record that
@@ -33,4 +37,8 @@ known issue, but the run fails, so that somebody reads it.
 **Seed 500156** failed at 4bf1e3c0 with no loss on the chosen chain. A fork's delegate had answered a member's read. Votes to a coordinator name no transaction, so the
 observer did not link them to that call. It now finds the ID through the attempt's lock request.
 
-**Tests.** `KnownIssuesTest` builds both issues, and adds violations that must not be attributed. `ConflictObserverTest` covers the outage.
+**A batch with many forks.** Temporary patches let a sole owner serve and gave forks new clients. Of 300 such seeds, 68 were attributed under these rules, and none had a
+violation of the history that remained. One did not end, because a revoked member retried forever, which is fixed. In seed 8343 a sibling sent a client the cached route
+of a stopped fork, for a shard that it did not own. The invariant `two_routes` fails on that, and no rule excuses it.
+
+**Tests.** `AnswerFilterTest` has one case for each limit above. `KnownIssuesTest` builds both issues, and adds violations that must not be attributed. `ConflictObserverTest` covers the outage.

@@ -69,8 +69,8 @@ The fault test's checks are below. Each patch was temporary, in a run of 3 nodes
 
 - The invariants on agreement pause from a rollback outside the fault model until the cluster has settled. That part of the
   history is checked [without the answers that a known issue discards](../known-issue-attribution.md).
-- `simulate` makes no operator's call. `RandomRevivalTest` (12 seeds) revives shards, and `RandomConflictScenarioTest`
-  (20 seeds) forks a majority. Both run without the invariants on messages.
+- `simulate` makes no operator's call but a revocation. `RandomRevivalTest` revives shards, `RandomAdoptionScenarioTest` adopts backups, and `RandomConflictScenarioTest`
+  forks a majority. All three run without the invariants on messages. [Other gaps](../random-run-coverage.md#what-is-left) remain.
 - The monitor does not bound an ID that only a member's notice has reported, or whose delegate has locked nothing at a quorum.
 - The fault test sees the receipt lock of a public Java client only by a query after its call, so it misses one that has ended.
 - It allows 2 minutes for shards to regain their owners, because no time is promised.
