@@ -32,6 +32,8 @@ without votes 1,280 were late; with that and a window of at most 192, 1,495; wit
 **Writes were refused** for as long as the backlog lasted, because the slow owner admitted no call while its jobs waited. That wait now leaves new calls about a quarter of the capacity.
 Seeds 1 to 6 refused 3 to 26 of 40 writes just before that change, and none with it. A flood of orphans is still limited to what the owners can settle (`admitsNoMoreOrphansThanItCanAbort`).
 
+The predicted backlog of orphans has the same limit, which `OrphanBacklogTest` now expects. With the limit only on the measured wait, `refusesNoWriteDuringBacklog` failed.
+
 **What remains.** A resolution took up to 15 s. IDs that nobody asks for stay late. The slow owner handles about 1,100 messages a second, and an abort takes at least 5, so these would need
 14 s at best, and a slower owner any longer. The owners reach about a third of that rate. Admission would have to follow the slowest owner, so that one slow node
 would limit its shards, or one message would have to abort many IDs. Neither was tried.

@@ -6,9 +6,9 @@ import org.junit.jupiter.api.Test;
 
 class OrphanBacklogTest {
   @Test
-  void closesAdmissionOnBusyNode() {
+  void limitsAdmissionOnBusyNode() {
     assertThat(computeDelayAfterOrphans(/* busyMillis= */ 5_000))
-        .isEqualTo(LoadMonitor.MAX_DELAY_MILLIS);
+        .isEqualTo(LoadMonitor.MAX_JOB_DELAY_MILLIS);
   }
 
   @Test
