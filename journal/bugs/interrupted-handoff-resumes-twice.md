@@ -1,6 +1,6 @@
 # After an interrupted handoff, a shard resumes twice
 
-Open in part. **Found by** the simulator's random runs: seeds 101390 and 103587 at ead7aac0 (`not_resumed`).
+**Fixed.** **Found by** the simulator's random runs: seeds 101390 and 103587 at ead7aac0 (`not_resumed`).
 
 **How it showed.** The three owners of a shard restarted after they had accepted a successor, and before they
 learned of its election. One owner never returned, and another had a new address. Nothing committed within 30 s of
@@ -34,10 +34,14 @@ Seed 401542 at 7a2fded3 lost power while one owner was adding two, with 11 pages
 next epoch, and each page cost one or two round trips. The shard looked stalled for over 30 s.
 
 **Fix.** During a resumption and its handoff, `DeltaPull` fetches the pages after the first from 8 ranges in parallel. The seed passes with that change alone.
-The scenario takes 25.9 to 27.0 s with five seeds on links of 150 to 300 ms. If every link has 300 ms it fell from 61.4 to 34.5 s, and is expected to fail.
+The scenario takes 25.9 to 27.0 s with five seeds on links of 150 to 300 ms. If every link has 300 ms it fell from 61.4 to 34.5 s.
 
-**Not tried.** A joining owner could activate from its resumption's merge, which would save one fetch (3.6 s in a trace of the slowest links).
-In that trace each new owner also repeats its merge (4.1 s), because the source became active during it and `CopyServer.isCursorValid` refused the last page.
-Accepting that page would count the source as lacking every row for good, which can keep a damaged owner from resuming. The scenario needs both savings, and more locks would exceed the bound again.
+**Second fix.** Three of the four fetches need no value, but each took up to five round trips, because a page of outlines covers only 256 KiB of values.
+A reply now has the outlines of up to 16 pages (`DeltaPages.addFollowingPages`), which gave 29.0 s on the slowest links. The ranges also start without waiting for the values
+of the first page, which gave 25.0 s with five seeds.
 
-**Open conditions.** All nodes restart while a shard grows from one owner to three, with megabytes of writes in flight and round trips of 600 ms. Nothing commits or settles for 35 s.
+**Cost.** A requester that lacks every value makes the source outline up to 16 pages for each one that it sends. The source adds no page after 20 ms, so that an owner with a slow disk keeps answering.
+
+**Tests.** `resumesWithinBoundIfGrowthWithManyLocksIsInterruptedOnSlowestLinks`, and `SlowOwnerResumptionScenarioTest#resumesWithLocksThatFollowKnownPages`, with a mutation.
+
+**Limit.** The values themselves cross the links once, which is 10 s of that run. Many more megabytes, or a slower link, are [a wait for an owner that answers](slow-minority-delays-resumption.md).

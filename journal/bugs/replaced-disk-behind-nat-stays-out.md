@@ -9,6 +9,12 @@ It stays out as a copy of its own address until an operator confirms it, as its 
 
 **An attempt that failed.** Accepting the recorded local address let [a copy in a second container](copy-in-second-container-joins-original.md) join. The two look alike at the start.
 
-**Fix to try.** Ask a peer for the public address first, and join if it is the recorded one.
+**Why the wait stays.** The node could ask a peer for its public address, and join if that is the recorded one. That was not built, because two histories then look alike:
+
+1. The directory is lost, and a backup replaces it. The node should join.
+2. The node is stopped, and a copy starts in a second container with the same path and port. A NAT that preserves ports gives it the same public address. It must stay out.
+
+Both stores are in another directory than they were, and both nodes have the same local and public addresses. So the fix would extend
+[copy-reaches-original](copy-reaches-original.md), a wrong answer, to such NATs. A probe from a third peer would separate the two only where the port is forwarded to the first container.
 
 **Test.** `CloneGuardTest#copyAtPublicAddressOfOriginalJoinsBehindNat`, an expected failure, with a relay as the NAT.

@@ -151,7 +151,7 @@ public final class CopyServer {
       reply.setRoleState(describeState(replica, request.getRole()));
     }
     if (!isWithheld(replica, request.getRole())) {
-      DeltaPages.addChangedRows(context.rows(), request, reply);
+      DeltaPages.addChangedRows(context, request, reply);
     }
     Runnable send = () -> sendReply(sender, message, Message.newBuilder().setDeltaReply(reply));
     if (request.hasHandoff()) {

@@ -33,10 +33,30 @@ final class DeltaOutlines {
   }
 
   /**
+   * Returns {@code reply} as one page, which ends before the first of its pages for which {@code
+   * store} needs an omitted value. Returns null if that is the first one.
+   */
+  static @Nullable DeltaReply restorePages(RowStore store, DeltaReply reply) {
+    DeltaReply first = restoreRows(store, reply);
+    if (first == null) {
+      return null;
+    }
+    DeltaReply.Builder joined = first.toBuilder().clearFollowingPages();
+    for (DeltaReply following : reply.getFollowingPagesList()) {
+      DeltaReply page = restoreRows(store, following);
+      if (page == null) {
+        break;
+      }
+      joined.clearNextStart().clearNextStartAttemptId().mergeFrom(page);
+    }
+    return joined.build();
+  }
+
+  /**
    * Returns {@code page} with rows in place of its outlines, whose merge into {@code store} equals
    * that of the source's rows. Returns null if {@code store} needs an omitted value.
    */
-  static @Nullable DeltaReply restoreRows(RowStore store, DeltaReply page) {
+  private static @Nullable DeltaReply restoreRows(RowStore store, DeltaReply page) {
     DeltaReply.Builder restored = page.toBuilder().clearOutlines();
     for (Row outline : page.getOutlinesList()) {
       if (needsValue(store.getRow(outline.getRecord().getKey()), outline)) {

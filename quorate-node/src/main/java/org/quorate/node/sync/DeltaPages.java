@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.AttemptRange;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.RecordCodec;
@@ -22,6 +23,12 @@ import org.quorate.protocol.wire.Row;
 
 /** Divides the rows that changed since a cursor into the pages of a delta. */
 final class DeltaPages {
+  private static final int MAX_FOLLOWING_PAGE_COUNT = 15;
+  private static final int MAX_BATCH_BYTES = 16 * 1024;
+
+  /** An owner whose disk is slow has to keep answering, or a resumption would omit it. */
+  private static final long MAX_BATCH_MILLIS = 20;
+
   /** The rows at one stored position, which move in one page. */
   private record Changes(Set<Region> committed, List<LiveRow> pending) {
     Changes() {
@@ -32,10 +39,31 @@ final class DeltaPages {
   private DeltaPages() {}
 
   /** Adds the page that {@code request} starts at to {@code reply}. */
-  static void addChangedRows(RowStore store, DeltaRequest request, DeltaReply.Builder reply) {
-    addRows(store, request, reply);
+  static void addChangedRows(ShardContext context, DeltaRequest request, DeltaReply.Builder reply) {
+    long deadlineMillis = context.getMonotonicMillis() + MAX_BATCH_MILLIS;
+    addRows(context.rows(), request, reply);
     if (request.getAcceptsOutlines()) {
       DeltaOutlines.omitValues(reply);
+      addFollowingPages(context, request, reply, deadlineMillis);
+    }
+  }
+
+  /** Saves a round trip for each further page whose outlines are short. */
+  private static void addFollowingPages(
+      ShardContext context, DeltaRequest request, DeltaReply.Builder reply, long deadlineMillis) {
+    DeltaReply previous = reply.build();
+    while (previous.getOutlinesCount() > 0
+        && previous.hasNextStart()
+        && reply.getFollowingPagesCount() < MAX_FOLLOWING_PAGE_COUNT
+        && reply.build().getSerializedSize() < MAX_BATCH_BYTES
+        && context.getMonotonicMillis() < deadlineMillis) {
+      DeltaReply.Builder page = DeltaReply.newBuilder();
+      addRows(context.rows(), createNextRequest(request.toBuilder(), previous).build(), page);
+      DeltaOutlines.omitValues(page);
+      previous = page.build();
+      if (previous.getRowsCount() == 0 || previous.getSerializedSize() < MAX_BATCH_BYTES) {
+        reply.addFollowingPages(previous);
+      }
     }
   }
 

@@ -97,12 +97,18 @@ final class DeltaPull implements Timer {
       onEnd.accept(null);
       return;
     }
-    DeltaReply page = DeltaOutlines.restoreRows(context.rows(), reply);
+    DeltaReply page = DeltaOutlines.restorePages(context.rows(), reply);
+    boolean isFirstPage = firstCursor == null;
+    if (page == null && isFirstPage && reply.hasNextStart()) {
+      // The other ranges need not wait for the values of this page.
+      firstCursor = reply.getCursor();
+      startRanges(request);
+      return;
+    }
     if (page == null) {
       requestPage(request.setAcceptsOutlines(false));
       return;
     }
-    boolean isFirstPage = firstCursor == null;
     if (isFirstPage) {
       firstCursor = reply.getCursor();
     }
@@ -110,8 +116,8 @@ final class DeltaPull implements Timer {
     if (isCancelled) {
       return;
     }
-    if (reply.hasNextStart()) {
-      DeltaRequest.Builder next = DeltaPages.createNextRequest(request, reply);
+    if (page.hasNextStart()) {
+      DeltaRequest.Builder next = DeltaPages.createNextRequest(request, page);
       if (isFirstPage && isShardWaiting(request)) {
         startRanges(next);
       } else {

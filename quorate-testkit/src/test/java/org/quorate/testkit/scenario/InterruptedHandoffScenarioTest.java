@@ -9,13 +9,11 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.wire.RolePhase;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -126,14 +124,10 @@ class InterruptedHandoffScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "interrupted-handoff-resumes-twice", withExceptions = KnownBugError.class)
   void resumesWithinBoundIfGrowthWithManyLocksIsInterruptedOnSlowestLinks() {
     interruptGrowthWithManyLocks(Duration.ofMillis(300));
 
-    Duration delay = measureFirstCommitDelay();
-
-    assertThat(delay).isLessThan(SETTLE_BOUND.plusSeconds(15));
-    KnownBugError.throwIf(delay.compareTo(SETTLE_BOUND) > 0);
+    assertCommitWithinBound();
   }
 
   private void interruptGrowthWithManyLocks(Duration minDelay) {

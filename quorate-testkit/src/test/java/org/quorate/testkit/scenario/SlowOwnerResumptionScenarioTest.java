@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
@@ -155,10 +156,13 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     verifyRecord(2, LARGE_VALUE);
   }
 
-  /** Only C has the commit. It answers heartbeats, or only the requests of the merge. */
+  /**
+   * Only C has the commit. It answers heartbeats, or only the requests of the merge. The request
+   * for a page times out after 120 s.
+   */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void resumptionWaitsForSlowOwnerWithOnlyCopy(boolean losesHeartbeats) {
+  @CsvSource({"false, 60", "true, 60", "false, 300"})
+  void resumptionWaitsForSlowOwnerWithOnlyCopy(boolean losesHeartbeats, long waitSeconds) {
     startCluster(3, createSettings().withoutInvariantChecks());
     long epoch = getRoute().getEpoch();
     runSeconds(30);
@@ -176,7 +180,7 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     if (losesHeartbeats) {
       dropMessages(Messages.HEARTBEAT.and(matchSenders(nodeC)));
     }
-    runSeconds(60);
+    runSeconds(waitSeconds);
 
     assertThat(List.of(nodeA, nodeB))
         .extracting(node -> getPhase(node, epoch))
@@ -227,6 +231,40 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeC);
 
     assertThat(keys).allMatch(key -> NodeState.countStoredLocks(nodeC, key) > 0);
+  }
+
+  /** C lacks the values of a few pages among many whose outlines come in one reply. */
+  @Test
+  void resumesWithLocksThatFollowKnownPages() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    SimulatedClient client = addClient();
+    dropMessages(Messages.REGISTER_REQUEST.or(Messages.RECOVERY).or(ELECTION));
+    List<String> keys = IntStream.range(0, 40).mapToObj(index -> "photo/" + index).toList();
+    for (String key : keys) {
+      if (key.equals("photo/36")) {
+        runSeconds(2);
+        nodeC.crash();
+      }
+      startCommit(client, TransactionRequest.newBuilder().put(key, "v".repeat(132_000)).build());
+    }
+    runSeconds(2);
+    client.crash();
+    List<Envelope> batches =
+        watchMessages(
+            matchRecipients(nodeC)
+                .and(matchMessage(reply -> reply.getDeltaReply().getFollowingPagesCount() > 0)));
+
+    nodeB.crash();
+    nodeA.restart();
+    nodeC.start();
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeC);
+
+    assertThat(batches).isNotEmpty();
+    assertThat(keys).allMatch(key -> NodeState.countStoredLocks(nodeC, key) > 0);
+    assertThat(nodeC.getStorage().getVisibleEntries().values())
+        .filteredOn(value -> value.size() > 132_000)
+        .hasSameSizeAs(keys);
   }
 
   @Test
