@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
@@ -39,6 +40,7 @@ import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedClient.ExportResult;
@@ -102,16 +104,8 @@ final class MessageSizeScenarioTest extends Scenario {
 
   @Test
   void commitsFunctionThatHasFoldedManyLargeRecords() {
-    startCluster(3);
     List<String> keys = createKeys(10);
-    String ledger = ".".repeat(230_000);
-    keys.forEach(key -> cluster.writeRecords(Map.of(key, ledger)));
-    runSeconds(5);
-    // An owner folds a committed update through a read.
-    dropMessages(READ_REQUEST.and(FROM_NODE));
-    long commitTimestamp = NodeState.getStoredRecord(nodeA, keys.get(9)).getTimestamp() + 1;
-    installLocks(keys, 1, commitTimestamp);
-    cluster.addUnrecordedKeys(keys);
+    String ledger = installUnfoldedLedgers(keys);
     SimulatedClient reader = addClient();
     List<Envelope> changes = watchMessages(Messages.CHANGE.and(matchRecipients(nodeA)));
 
@@ -123,6 +117,34 @@ final class MessageSizeScenarioTest extends Scenario {
                 .readSnapshot(keys)
                 .equals(Maps.toMap(keys, key -> createValue(3, ledger + SUFFIX))))
         .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "folded-reads-exceed-member-quota", withExceptions = KnownBugError.class)
+  void commitsFunctionOfMemberThatHasFoldedManyLargeRecords() {
+    List<String> keys = createKeys(16);
+    installUnfoldedLedgers(keys);
+    SimulatedClient member = cluster.addClient(MemberScenario.createMember("ada", "read,write:*"));
+    List<Envelope> refusals = watchMessages(matchVote(Vote.Kind.OVERLOADED));
+
+    Call call = startReadAndPut(member, keys, KEY);
+
+    KnownBugError.throwIf(!call.awaitResult().isCommitted() && !refusals.isEmpty());
+    assertCommitted(call);
+  }
+
+  /** Gives each of {@code keys} the returned value, and a committed append that stays pending. */
+  private String installUnfoldedLedgers(List<String> keys) {
+    startCluster(3);
+    String ledger = ".".repeat(230_000);
+    keys.forEach(key -> cluster.writeRecords(Map.of(key, ledger)));
+    runSeconds(5);
+    // An owner folds a committed update through a read.
+    dropMessages(READ_REQUEST.and(FROM_NODE));
+    installLocks(
+        keys, 1, NodeState.getStoredRecord(nodeA, Iterables.getLast(keys)).getTimestamp() + 1);
+    cluster.addUnrecordedKeys(keys);
+    return ledger;
   }
 
   @Test
