@@ -72,6 +72,12 @@ public final class DelegatedCall implements TransactionBody {
   private DelegatedStep step;
   private Phase phase = Phase.QUEUED;
 
+  /**
+   * The network time minus the monotonic clock when {@link #step} arrived. A node accepts a step
+   * only while a majority supports its time, which a jump of its wall clock may end at any moment.
+   */
+  private long clockOffsetMillis;
+
   /** The member's number of the execution that {@link #execution} serves. */
   private int executionNumber;
 
@@ -106,6 +112,7 @@ public final class DelegatedCall implements TransactionBody {
     this.coordinator = coordinator;
     this.listener = listener;
     this.step = firstStep;
+    this.clockOffsetMillis = computeClockOffsetMillis();
     this.executionNumber = firstStep.getExecutionNumber();
   }
 
@@ -134,6 +141,7 @@ public final class DelegatedCall implements TransactionBody {
   public void startStep(DelegatedStep next) {
     endTimer.cancel();
     step = next;
+    clockOffsetMillis = computeClockOffsetMillis();
     phase = Phase.QUEUED;
     requireNonNull(call).restartTimeout(next.getTimeoutMillis());
     restartPollTimer();
@@ -356,6 +364,15 @@ public final class DelegatedCall implements TransactionBody {
   @Override
   public Principal getDelegator() {
     return step.getMember();
+  }
+
+  @Override
+  public long getHoldCutoffMillis() {
+    return context.getMonotonicMillis() + clockOffsetMillis;
+  }
+
+  private long computeClockOffsetMillis() {
+    return context.clock().getMillis() - context.getMonotonicMillis();
   }
 
   @Override

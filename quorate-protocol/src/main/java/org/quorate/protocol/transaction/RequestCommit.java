@@ -245,7 +245,7 @@ final class RequestCommit {
     FailedCondition failed =
         mismatch != null ? mismatch : RequestPlanner.findBrokenGuard(request, records);
     if (failed == null) {
-      failed = owned.findForeignValue(records, context.clock().getMillis());
+      failed = owned.findForeignValue(records, body.getHoldCutoffMillis());
     }
     if (failed == null) {
       failed = new CheckedAppends(request, readRecords.keySet(), records).findExceededLimit();

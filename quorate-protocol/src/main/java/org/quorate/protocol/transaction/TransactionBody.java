@@ -91,6 +91,11 @@ public interface TransactionBody {
     return Principal.ADMINISTRATOR;
   }
 
+  /** Returns the network time up to which holds have expired for {@link #getDelegator}. */
+  default long getHoldCutoffMillis() {
+    return Long.MIN_VALUE;
+  }
+
   /** Returns whether a refusal should now end the call as unknown, without an aborted receipt. */
   default boolean keepsIdOpen() {
     return false;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.DishonestClient;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.MessageRule;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 
 /** A member with the right {@code own} never changes another's unexpired value. */
@@ -60,6 +63,26 @@ class OwnedRecordScenarioTest extends MemberScenario {
 
     assertCommitsAndRefusals(calls, 1, RefusalReason.FORBIDDEN);
     assertThat(readSubject()).isEqualTo(calls.get(0).awaitResult().isCommitted() ? "bob" : "ada");
+  }
+
+  /** No peer tells the delegate the time, so its own clock becomes its network time. */
+  @Test
+  void jumpOfDelegateClockDuringStepExpiresNoHold() {
+    assertCommitted(startCommit(ada, createPut("ada", getTime().plusSeconds(600))));
+    runSeconds(5);
+    dropMessages(matchMessage(Message::hasFindPeersReply));
+    MessageRule grants = holdMessages(Messages.VOTES);
+    startCommit(bob, createPut("bob", null));
+    SimulatedNode delegate = findNode(awaitMessage(Messages.LOCK_REQUEST).sender());
+    bob.crash();
+
+    delegate.getHost().setClockOffset(Duration.ofHours(1));
+    runSeconds(7);
+    grants.release();
+    runSeconds(5);
+
+    delegate.getHost().setClockOffset(Duration.ZERO);
+    assertThat(readSubject()).isEqualTo("ada");
   }
 
   @Test
