@@ -102,7 +102,8 @@ record ShardRevival(
   /** Settles and opens every closed shard, without waiting for an import. */
   void openShards(Invite invite) throws IOException {
     output.println(
-        "Records that a shard created empty has not imported will read as never written.");
+        "Records that a shard created empty has not imported will read as never written. Adopted"
+            + " stores from different times will serve their half applied transactions.");
     confirmation.requireConsent("open the closed shards");
     try (QuorateClient client = QuorateClient.connect(invite)) {
       List<String> failures = settleShards(client, List.of(), shard -> true);
