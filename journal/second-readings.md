@@ -104,3 +104,37 @@ An independent, model-run review read each changed test, invariant and mutation 
 | [restored-chain-skips-high-version](bugs/restored-chain-skips-high-version.md) | Holds for another network's export too. A floor in each line of new exports is still left to try |
 | [unknown-id-never-settles-unasked](bugs/unknown-id-never-settles-unasked.md) | Holds while a portable ID may first commit days after its date. The limit of 4,096 is a choice |
 | [late-http-commit](bugs/late-http-commit.md), [copy-reaches-original](bugs/copy-reaches-original.md), [revoke-with-old-invite-misses-new](bugs/revoke-with-old-invite-misses-new.md), [old-id-commits-in-new-network](bugs/old-id-commits-in-new-network.md) | Hold for the documented interfaces. The first three end with a required `deadline_ms`, command or registration, which no promise forbids |
+
+## Conflicts without a winner, and checked receipts
+
+An independent, model-run review read each changed or removed test, checker, model and mutation from 7298f8d2 to "Update the known issues and the changelog". Every verdict is from reading.
+
+| Weaker | What it no longer detects | Smallest repair |
+|---|---|---|
+| `GatewayFaultTest#delayedRequestWithoutDeadlineDoesNotCommit` | It holds the request for 30 s, not 10 s. An ID that is 24 s old still gets its whole `timeout_ms`, up to 60 s, so it can commit after the bound | End the timeout at the ID's age of 30 s, and test it with paused owners |
+| `ConflictObserver` | It follows the product, and excuses the outage of every conflict. Such runs are now more frequent, and have no final audit | Keep the older chain in those runs, and continue |
+| `ForkedFloorScenarioTest` | The fork may get a raise of one copy. Two real copies answer too, so nothing shows that its reply does not count in that round | Drop the raises of one real copy, and assert that c waits |
+| `OrphanBacklogTest` | It compares with the product's new constant, so a limit of 0 or of `MAX_DELAY_MILLIS` passes | Assert 350 |
+| `RestoreTest#returningOldNodeCommitsNothing...` | It writes only after the notice has arrived, so it misses a commit before that | Start the write before the wait |
+| `LostBreakScenarioTest#breakSettlesWithOutcomeOfOrphan` | One owner with the break suffices, where all had to list it | Require a quorum |
+
+| Accepted | Verdict |
+|---|---|
+| Expected failures that became plain tests, `AnswerFilter`, `DecisionInvariant`, `RollbackObserver`, `HistoryIndex`, `RandomRun`, `RandomRevivalTest`, `RepairDelayScenarioTest`, the fault test, `LockBreak.tla` | Stricter |
+| `RivalResumptionScenarioTest`, `RestoredMachineScenarioTest`, `RandomConflictScenarioTest`, `Conflict.tla` | Deliberate: stricter for data, and they now permit [the outage](bugs/independent-fork-stops-shard.md) after a restored minority |
+| `EligibilityTest` | Deliberate: probes of an advertised host are bounded, not forbidden. The bound is that of an honest requester |
+| `RevivedWriteScenarioTest`, `RevivalScenarioTest`, `LockBreakScenarioTest`, the rival in `LostBreakScenarioTest`, `ForkedLockScenarioTest` | Deliberate: a revocable proposal [without evidence](lost-breaks.md#the-lists-are-gone) expires, and is dropped even if every survivor has its write. The earlier assertions remain only for irrevocable ones |
+| `RevivalSettlementScenarioTest`, `UnopenedRevivalScenarioTest`, `AppendFloorScenarioTest`, `ForeignIdScenarioTest`, `ImportExportTest`, `ImportExpiryScenarioTest`, `CloneGuardTest`, `RecoveryCommandsTest` | Deliberate, and as exact as before |
+| `ForkedOutcomeScenarioTest`, `RevivedAcceptScenarioTest`, `StatusScenarioTest`, `TransactionCallTest`, the expected failure in `SaturatedOwnerScenarioTest`, the faults by machine, rewritten mutations | Same assertions, with a forced order, another setup or more load |
+| `BrokenLocksTest`, `LostBreak.tla`, the removed cases of `KeyGrantsTest` and `BranchesTest`, the removed mutations | Left with their code |
+
+| Argument | Verdict |
+|---|---|
+| [revival-half-applies](bugs/revival-half-applies.md), an applied key that has changed again | **Does not hold.** The states are equal, but a lock that stays is a permitted outage, and shows no half. Left to try: keep it until an operator decides, or keep an overwritten attempt's ID until its other writes have applied |
+| [postdated-credential-survives-revocation](bugs/postdated-credential-survives-revocation.md) | **Does not hold.** The brief permits refusing both histories, and the fix is declined as a feature, unbuilt |
+| [reused-id-reported-committed](bugs/reused-id-reported-committed.md) | Holds for two functions. **Not for a receipt of 0.1.0.** Left to try: a request under it is expired, as after a revival, while its resolution stays committed |
+| [late-http-commit](bugs/late-http-commit.md) | Holds for a postdated ID, and for `POST` while that endpoint stays. **It omits the timeout of a recent ID**, above |
+| [copy-reaches-original](bugs/copy-reaches-original.md), [restore-leaves-old-majority-serving](bugs/restore-leaves-old-majority-serving.md) | Holds for old nodes that no notice reaches. The rest is declined, as the files say: a command for each restored directory, and stopping a majority that was cut off |
+| [restored-copy-revives-refused-id](bugs/restored-copy-revives-refused-id.md) | Holds. By the documents of e081b48a, a silent record shard leads to the second history, so the bug needs an expected failure |
+| [postdated-id-passes-import](bugs/postdated-id-passes-import.md), [live-backup-half-applies](bugs/live-backup-half-applies.md), [orphan-tombstone-import-race](bugs/orphan-tombstone-import-race.md) | Each names a fix that is left to try: a stored horizon, the latest commit that two shards share, and a second read |
+| [restore-lowers-versions](bugs/restore-lowers-versions.md), [restored-chain-skips-high-version](bugs/restored-chain-skips-high-version.md), [typescript-partial-commit](bugs/typescript-partial-commit.md), [nested-transaction-on-thread](bugs/nested-transaction-on-thread.md) | Hold. The last three have a built attempt |
