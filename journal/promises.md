@@ -225,7 +225,7 @@ README and CHANGELOG are at the root, other `.md` files are under `docs/`, and a
 - L7 One lost or restored directory loses no data. (recovery.md)
 - L8 `init --restore` refuses a foreign or partial export, stays closed until the import, and expires all earlier IDs. (recovery.md)
 - L9 After a restore, gateways answer `generation_changed` and convert the invite. (recovery.md)
-- L10 Conflicting histories both stop until `--keep`; the other is set aside. (recovery.md)
+- L10 Conflicting histories both stop until `--keep`, whatever their owners or clocks; the other is set aside. (recovery.md, protocol/restart.md)
 - L11 With `--keep-invites` and a revival, clients keep running. (recovery.md)
 
 ## Upgrades
@@ -256,8 +256,8 @@ README and CHANGELOG are at the root, other `.md` files are under `docs/`, and a
 - N8 (B2) Imports and partial exports can show part of a transaction. Pages are separate reads. (import-export.md, listing.md)
 - N32 (B2) An unawaited TypeScript callback can be left out of a commit. (README)
 - N9 (B3) Blind writes, guarded updates and reads outside a transaction are not version-checked. (java-api.md)
-- N10 (B4) The 30 s run from the last message, while quorums are reachable. If its client exits, an ID without locks may stay open until resolved. (guarantees.md)
-- N11 (B4) Slow quorums, regional faults and restarts in a handoff exceed 30 s. (README)
+- N10 (B4) The 30 s run from the last message, while quorums are reachable. If its client exits, or the only owner that has seen it is replaced, an ID may stay open until resolved. (guarantees.md, README)
+- N11 (B4) Slow quorums, regional faults and a slow owner after a full restart exceed 30 s. (README)
 - N13 (B4) Expired is a third outcome. A postdated ID can apply again after a revival. (README, guarantees.md)
 - N14 (B5) Without a quorum, a portable ID, a retry or a call in flight is unknown, not refused. (guarantees.md)
 - N33 (B5) Versions may fall after a restore, or a revival with wrong clocks. (recovery.md, README)
