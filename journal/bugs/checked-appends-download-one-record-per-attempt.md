@@ -26,5 +26,5 @@ A member also downloaded every value before it found that it had to delegate.
 the member is refused with any timeout. The simulator shows that with 6 MiB and `--bandwidth-limit` at 150 kB/s, and with some seeds at uplinks of 1 MB/s.
 The 12 s end a vanished member's delegation before its ID is aborted. The fix to try is a step that the member's polls extend.
 
-**Tests.** `CheckedAppendScenarioTest`: `downloadsEachLedgerAboutOnceOverSlowLinks`, which made 144 downloads of 24 ledgers and now makes 27,
+**Tests.** `CheckedAppendScenarioTest`: `downloadsEachLedgerAboutOnceOverSlowLinks`, whose first version made 144 downloads of 24 ledgers before the fix and 27 after it,
 `memberDelegatesBeforeItHasDownloadedEveryLedger` and `ownersKeepFirstValueUntilLongUploadEnds`. `memberCommitsWithLongTimeoutIfUploadOutlastsStepOfDelegate` is expected to fail.

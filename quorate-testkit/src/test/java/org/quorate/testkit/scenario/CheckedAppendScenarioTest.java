@@ -79,11 +79,14 @@ class CheckedAppendScenarioTest extends MemberScenario {
   @Test
   void downloadsEachLedgerAboutOnceOverSlowLinks() {
     SimulatedClient client = startSlowCluster(Caller.ADMINISTRATOR_REQUEST, 500_000);
+    // This opens the congestion windows, so that the first attempt finishes some downloads.
+    client.readSnapshot(keys);
+    long earlierCount = countDownloads(client);
 
     assertCommitted(startCheckedAppends(client));
 
     // Each owner may have had one download running when the first attempt ended.
-    assertThat(countDownloads(client)).isLessThanOrEqualTo(SLOW_LEDGER_COUNT + 6);
+    assertThat(countDownloads(client) - earlierCount).isLessThanOrEqualTo(SLOW_LEDGER_COUNT + 3);
     verifyLedgers(2, "y");
   }
 
