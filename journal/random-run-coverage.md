@@ -30,6 +30,8 @@ Each row is an existing mutation. The runs of `simulate` are the first ones from
 | A configuration does not record the machines of its owners | Siblings | 12 of 12 | `owners_share_machine` |
 | Two siblings confirm a revocation | Siblings, revocation | 9 of 12 | `wrong_confirming_machine` |
 | Each sibling counts as a clock | Siblings, `CLOCK_JUMP` | 2 of 45 | `wrong_network_time` |
+| A sibling that leaves alone shrinks its shards | `RandomMachineScenarioTest` | 2 of 24 | A shard has one owner |
+| A sibling probes the reachability of its own machine | `RandomMachineScenarioTest` | 5 of 24 | Eligible behind a firewall |
 | A gateway reports a stale read that a copy of the request has caused | `fault-test`, 2 faults | 1 of 1 | `superseded_applied` twice, and 11 other violations |
 | A function reruns on another transport while its earlier execution can commit | `fault-test`, 2 faults | 1 of 1 | `superseded_applied` once, and 7 others |
 
@@ -50,4 +52,5 @@ A changed schedule found [replaced-owner-forgets-member-id](bugs/replaced-owner-
 - Carried proposals meet lock breaks only in `RandomRevivalTest`, and not under the faults of `simulate`.
 - The importer needs threads, so only the fault test imports records, and only one full export into a network of one node.
 - No random run has the TypeScript client, an upgrade or an expiring credential. The fault test does not kill its gateway.
+- The mutations on a delegate's reruns were not run against these checks.
 - Only `RandomMachineScenarioTest` puts a sibling behind a firewall.
