@@ -62,6 +62,27 @@ abstract class ConflictScenario extends Scenario {
     runSeconds(90);
   }
 
+  /** Keeps each conflicting branch of which one of {@code holders} has a copy. */
+  final void keepBranchesOf(List<SimulatedNode> holders) {
+    SimulatedClient operator = cluster.addClient();
+    List<String> branchNames =
+        operator.getNetworkStatus().findConflictingBranches().stream()
+            .filter(
+                branch ->
+                    holders.stream()
+                        .anyMatch(node -> branch.holders().contains(node.getHost().getPeer())))
+            .map(ConflictingBranch::getName)
+            .distinct()
+            .toList();
+    for (String branchName : branchNames) {
+      NetworkStatus status = operator.getNetworkStatus();
+      for (RevivalPlan plan : RevivalPlan.createKeepingPlans(status, branchName)) {
+        assertThat(operator.startRevival(plan).awaitResult()).isEqualTo(ReviveReply.Result.DONE);
+      }
+    }
+    runSeconds(90);
+  }
+
   /** Asserts that every running node leads a new client to {@code value}, and knows no conflict. */
   final void assertOneChainServes(String value) {
     for (SimulatedNode node : cluster.getRunningNodes()) {

@@ -15,14 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.params.IntRangeSource;
-import org.quorate.client.revival.RevivalPlan;
-import org.quorate.client.status.ConflictingBranch;
-import org.quorate.client.status.NetworkStatus;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
-import org.quorate.protocol.wire.ReviveReply;
-import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
 
@@ -226,27 +221,6 @@ class LateAdoptionScenarioTest extends ConflictScenario {
     keepBranchesOf(keptNodes);
     assertOneChainServes(expectedValue);
     assertValues(expectedValue);
-  }
-
-  /** Keeps each conflicting branch of which one of {@code holders} has a copy. */
-  private void keepBranchesOf(List<SimulatedNode> holders) {
-    SimulatedClient operator = cluster.addClient();
-    List<String> branchNames =
-        operator.getNetworkStatus().findConflictingBranches().stream()
-            .filter(
-                branch ->
-                    holders.stream()
-                        .anyMatch(node -> branch.holders().contains(node.getHost().getPeer())))
-            .map(ConflictingBranch::getName)
-            .distinct()
-            .toList();
-    for (String branchName : branchNames) {
-      NetworkStatus status = operator.getNetworkStatus();
-      for (RevivalPlan plan : RevivalPlan.createKeepingPlans(status, branchName)) {
-        assertThat(operator.startRevival(plan).awaitResult()).isEqualTo(ReviveReply.Result.DONE);
-      }
-    }
-    runSeconds(90);
   }
 
   private void assertValues(String expectedValue) {

@@ -25,7 +25,7 @@ import org.quorate.testkit.simulation.network.MessageRule;
  * seeds.
  */
 @Tag("slow")
-class RandomMachineScenarioTest extends Scenario {
+class RandomMachineScenarioTest extends ConflictScenario {
   private static final int FAULT_COUNT = 5;
   private static final int KEY_COUNT = 16;
   private static final long MAX_TIME_ERROR_MILLIS = 1_000;
@@ -157,7 +157,10 @@ class RandomMachineScenarioTest extends Scenario {
     machine.add(sibling);
   }
 
-  /** The founder's machine loses its siblings, and starts cut off with a new one. */
+  /**
+   * The founder's machine loses its siblings, and starts cut off with a new one. An operator ends
+   * the conflict.
+   */
   private void rollBackFounder() {
     List<SimulatedNode> machine = machines.get(0);
     SimulatedNode founder = machine.get(0);
@@ -170,6 +173,9 @@ class RandomMachineScenarioTest extends Scenario {
     founder.start();
     runSeconds(90);
     cluster.setBootstrapNodes(machines.stream().map(nodes -> nodes.get(0)).toList());
+    removeNetworkFaults();
+    runSeconds(60);
+    keepBranchesOf(machines.stream().skip(1).flatMap(List::stream).toList());
   }
 
   private void verifyAndRewriteRecords() {
