@@ -18,7 +18,7 @@ import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** A restart that follows a resumption or a restore (R7). */
-class RepeatedRestartScenarioTest extends Scenario {
+class RepeatedRestartScenarioTest extends ConflictScenario {
   @Test
   void ownerThatFailsAfterResumptionSetsNothingAside() {
     startCluster(3);
@@ -65,14 +65,15 @@ class RepeatedRestartScenarioTest extends Scenario {
 
     removeNetworkFaults();
     runSeconds(60);
-    cluster.waitUntilSettled();
+    assertBothChainsAreStopped();
+    keepBranchOf(nodeC);
 
     for (SimulatedNode node : List.of(nodeA, nodeB)) {
       assertThat(node.getArchivedRecords())
           .extracting(record -> record.getValue().toStringUtf8())
           .contains("bob");
     }
-    assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
+    assertOneChainServes("ada");
   }
 
   @Test
