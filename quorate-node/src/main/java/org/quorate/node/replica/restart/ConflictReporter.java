@@ -10,6 +10,8 @@ import org.quorate.node.replica.ConflictGuard;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.RevivalIds;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
@@ -49,7 +51,9 @@ public final class ConflictReporter {
     }
     guard.deleteResolvedRivals();
     for (Configuration rival : guard.listRivals()) {
-      sendReports(rival.getRoute(), ConflictReport.newBuilder().addConfigurations(rival).build());
+      ConflictReport report = ConflictReport.newBuilder().addConfigurations(rival).build();
+      sendReports(rival.getRoute(), report);
+      forwardReport(rival.getRoute(), report);
     }
     for (Route offered : offeredRoutes.values()) {
       sendReports(offered, ConflictReport.getDefaultInstance());
@@ -114,6 +118,19 @@ public final class ConflictReporter {
       sendMessage(
           owners,
           Message.newBuilder().setConflictReport(report.toBuilder().addConfigurations(own)));
+    }
+  }
+
+  /** A rival may overlap many shards, and know the owners of few. Each call tells a random one. */
+  private void forwardReport(Route rival, ConflictReport report) {
+    long start = Shards.getStart(rival.getShard());
+    long mask = Shards.getEnd(rival.getShard()) - start - 1;
+    long position = start + (context.peer().environment().random().nextLong() & mask);
+    ShardRoute route = routes.findRoute(position);
+    if (route == null) {
+      context.directory().resolveRoute(position, 0, () -> {});
+    } else if (route.getShard() > rival.getShard() && Branches.isConflict(route.wire(), rival)) {
+      sendMessage(route.owners(), Message.newBuilder().setConflictReport(report));
     }
   }
 
