@@ -1,11 +1,13 @@
-# A fork keeps serving beside a revived network
+# A fork kept serving beside a revived network
 
-Open, with no test. Found in the simulator, by a variant of `RandomMachineScenarioTest` that runs `recover --keep` after each rollback of the founder.
+**Found by** seed 11 of `RandomMachineScenarioTest`, once its rollbacks ended in [a conflict](larger-fork-replaces-chain.md) and a `recover --keep`. Real nodes were not run.
 
-**Symptom.** The founder returns to a snapshot from its time as the only node, with a new sibling and cut off. An operator ends the conflict, which revives the shards.
-The same rollback then happens again. Over 6 minutes after that partition has healed, the sibling is still the active sole owner of shard `0` in epoch 5,
-and the network's shard `000` waits for a handoff. A new client that knows only the sibling reads 1 of 16 committed keys as absent.
+**How it showed.** A machine was rolled back a second time, and its fork split into two shards. Six minutes after the partition had ended, one of them still served, and a client of that node read a committed key as absent.
 
-Seed 11 shows it. Seed 30 does not settle either, and was not examined. In seed 4 a plan of `--keep` gets `HAS_QUORUM`, and seed 43 fails too. The other 110 of seeds 1 to 114 pass.
+**Cause.** An owner retires once it knows revived routes for both ends of its shard. Its sibling told it of one end. It looked up the other only while it had no quorum, and a sole owner always has one.
 
-**Cause.** Not diagnosed. The sibling gave right routes for the other keys, so it knew of the revival.
+**Fix.** An owner also looks up both ends once it knows a revived route in its shard.
+
+**Cost.** One lookup every few seconds until it retires.
+
+**Test.** Seeds 11 and 30 of that test failed without the fix. No scripted scenario has the case.

@@ -24,7 +24,7 @@ public final class LoadMonitor {
   private static final long MAX_JOB_WAIT_MILLIS = 2_000;
 
   /** Leaves new calls about a quarter of the capacity, because a backlog can last for a minute. */
-  static final long MAX_JOB_DELAY_MILLIS = 350;
+  private static final long MAX_JOB_DELAY_MILLIS = 350;
 
   /** The recovery and the abort of an orphan cost about as much as this many first-round keys. */
   private static final int ORPHAN_COST_KEY_COUNT = 5;

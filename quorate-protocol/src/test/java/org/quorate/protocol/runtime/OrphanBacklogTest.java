@@ -7,8 +7,7 @@ import org.junit.jupiter.api.Test;
 class OrphanBacklogTest {
   @Test
   void limitsAdmissionOnBusyNode() {
-    assertThat(computeDelayAfterOrphans(/* busyMillis= */ 5_000))
-        .isEqualTo(LoadMonitor.MAX_JOB_DELAY_MILLIS);
+    assertThat(computeDelayAfterOrphans(/* busyMillis= */ 5_000)).isEqualTo(350);
   }
 
   @Test

@@ -21,8 +21,10 @@ import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ReplicaTable;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.replica.restart.ReplicaResumer;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Handoff;
@@ -404,7 +406,15 @@ public final class HeartbeatService {
 
   /** Asks the DHT what became of a configuration that is stuck, and where its owners are now. */
   private void lookUpLostOwners(Replica replica) {
-    if (replica.isActive() && replica.countActivatedOwners() >= replica.getQuorumSize()) {
+    // A fork has its quorum, and may have heard of the revival of only a part of its shard.
+    ShardRoute replacing = replicas.getForks().findReplacingRoute(replica);
+    boolean isPartlyRevived =
+        replacing != null
+            && Epochs.getGeneration(replacing.getEpoch())
+                > Epochs.getGeneration(replica.getId().getEpoch());
+    if (replica.isActive()
+        && replica.countActivatedOwners() >= replica.getQuorumSize()
+        && !isPartlyRevived) {
       return;
     }
     for (long position :
