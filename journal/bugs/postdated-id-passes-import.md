@@ -38,7 +38,8 @@ ahead of network time cannot commit with the default timeout.
 
 **Clocks of most nodes that were ahead.** A revival now expires the IDs up to its owner's [horizon](../../docs/protocol/retention.md#clocks), the most advanced network time that any running node knows of
 (`RevivedOutcomeScenarioTest#expiresLostIdThatFastClocksHaveDated`). The ID floor then dates new IDs after it. The cost is that a library's UUIDs in that shard are expired until the calendar has caught up.
-No node stores the horizon, so that evidence ends when all of them restart. Storing it is untried, and would not help a backup from before the clocks went wrong.
+It counts only if it is over a minute ahead: a restart raises it by 10 s, and the first version therefore expired a running client's next ID after every restore.
+A backup from before the clocks went wrong has no such evidence.
 
 **Left open.** Only a revival loses outcomes within a generation. In one run the ID has committed and its receipt was lost; in the other it is unused, and a client
 dated it after the import. The owners have the same state, and must commit the second. So an unmarked ID still passes there if it is dated after the revival, the import and the export's timestamp: an earlier release dated
@@ -49,4 +50,4 @@ file lacks its last line, or if a Java caller passes no `ExportSummary`.
 `importExpiresIdThatFastNodesDatedBeforeExport`, and `ImportExportTest#expiresIdsUpToTimestampOfOwnExport`. The open case is
 `TransactionIdScenarioTest#importExpiresOwnOlderIdThatIsDatedAfterIt`.
 
-**Open conditions.** A revival loses the outcome of a transaction ID that is dated after the revival. An earlier release has committed such IDs, fast clocks of most nodes date them if every survivor has restarted since, and any recent ID is one if the clocks of both the new owner and the operator are slow. A retry then applies a second time, even after an import, if the import and its export precede the ID's date.
+**Open conditions.** A revival loses the outcome of a transaction ID that is dated after the revival. An earlier release has committed such IDs, fast clocks of most nodes date them if every survivor is from an earlier backup or the error is below a minute, and any recent ID is one if the clocks of both the new owner and the operator are slow. A retry then applies a second time, even after an import, if the import and its export precede the ID's date.

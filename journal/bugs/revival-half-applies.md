@@ -39,6 +39,9 @@ so the other writes apply and the ID is expired (`RevivedAcceptScenarioTest#comp
 If the applied key has changed again, the survivors store the same as after an `ABANDON` that the lock's owners have missed. The lock cannot apply in that history, where the ID may have been refused.
 Keeping it for good would only hide the key, whose other shard already shows the commit. Such an attempt is abandoned, and listed.
 
+A delegate draws its ID in the shard of its member's, so a lost outcome expires both (`delegatedCommitWhoseOutcomeIsLostDoesNotResolveAsAborted`). By reading, the member's ID can still resolve as aborted
+if that shard has split between the two, if the delegate did not know its depth, or if a stored proposal expires in a healthy shard. No test has those.
+
 **Tests.** `RevivalScenarioTest.revivalKeepsTransferWhole` and
 `majorityThatIsCutOffDoesNotCommitBesideRevivedShard`, both expected to fail.
 

@@ -11,6 +11,7 @@ Raising the versions of an abandoned attempt's keys was rejected on paper: a loc
 
 **Cost.** A read that meets a commit in flight waits for the first owner of the key to learn it, and for about a second if the learner is silent. Not measured.
 
-**What remains.** By reading, a function that waits behind the lock still learns the outcome from the decision owners. If it then declines, it has seen a version that such a revival drops.
+**What remains.** A function that waits behind the lock still learns the outcome from the decision owners. If it then declines, it has seen a version that such a revival drops.
+Left to try: the same rule for waiters, which would slow every contended record.
 
-**Test.** `RevivedAcceptScenarioTest#revivalOfDecisionShardLowersNoVersionThatSnapshotHasShown`.
+**Test.** `RevivedAcceptScenarioTest#revivalOfDecisionShardLowersNoVersionThatSnapshotHasShown`. `#revivalOfDecisionShardLowersNoVersionThatFunctionHasRead` is expected to fail.

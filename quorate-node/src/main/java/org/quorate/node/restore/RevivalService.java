@@ -46,6 +46,11 @@ public final class RevivalService {
   private static final int MAX_MERGE_COUNT = 256;
   private static final long CONFIRM_TIMEOUT_MILLIS = 30_000;
 
+  /**
+   * With correct clocks, a member's lead and the read marks of a restart raise the horizon by 40 s.
+   */
+  private static final long MAX_NORMAL_HORIZON_LEAD_MILLIS = 60_000;
+
   private final ShardContext context;
   private final ReplicaTable replicas;
   private final CopyManager copies;
@@ -351,12 +356,13 @@ public final class RevivalService {
         VersionFloors.computeRevivalFloor(
             pending.getVersionFloor(), highestVersion, latestTimestamp, timestamp));
     Configuration.Builder configuration = request.getConfiguration().toBuilder();
+    long idMillis = context.peer().clock().getIdMillis();
+    long horizonMillis = context.peer().clock().getHorizonMillis();
     // Clocks that were ahead have dated IDs up to the horizon.
     configuration.setRevivalMillis(
-        Longs.max(
+        Math.max(
             configuration.getRevivalMillis(),
-            context.peer().clock().getIdMillis(),
-            context.peer().clock().getHorizonMillis()));
+            horizonMillis > idMillis + MAX_NORMAL_HORIZON_LEAD_MILLIS ? horizonMillis : idMillis));
     return request.toBuilder().setConfiguration(configuration.setPendingRevival(pending)).build();
   }
 

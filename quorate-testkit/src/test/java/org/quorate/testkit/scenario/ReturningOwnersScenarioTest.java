@@ -2,13 +2,16 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.wire.Message;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** B and C return after a revival on A. */
@@ -69,6 +72,25 @@ class ReturningOwnersScenarioTest extends ConflictScenario {
     assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
     keepBranchOf(keepsRevival ? nodeA : nodeB);
     assertOneChainServes(keepsRevival ? "revived" : "later");
+  }
+
+  @Test
+  @ExpectedToFail(value = "failed-revival-returns", withExceptions = KnownBugError.class)
+  void openedRevivalSetsNoCommitOfOwnersWithSlowClocksAside() {
+    recoverShards();
+    writeRecords(Map.of(KEY, "revived"));
+    nodeA.crash();
+    cluster.stopAgreementChecks();
+    nodeB.setClockOffset(Duration.ofMinutes(-10));
+    nodeC.setClockOffset(Duration.ofMinutes(-10));
+    startLostOwners();
+    writeRecords(Map.of(KEY, "later"));
+
+    nodeA.start();
+    runSeconds(120);
+
+    KnownBugError.throwIf(listArchivedValues(cluster.getNodes()).contains("later"));
+    assertBothChainsAreStopped();
   }
 
   private void startLostOwners() {

@@ -7,16 +7,21 @@ import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
+import org.quorate.api.Permission;
 import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -27,8 +32,10 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** The survivors of a decision shard have accepted a COMMIT, and do not know its outcome. */
@@ -368,6 +375,75 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
 
     assertThat(addClient().readSnapshot(List.of(KEY)).get(KEY).getVersion())
         .isGreaterThanOrEqualTo(shownVersion);
+  }
+
+  /** A function that waits behind the lock learns the outcome from the decision owners. */
+  @Test
+  @ExpectedToFail(
+      value = "revival-lowers-version-in-healthy-shard",
+      withExceptions = KnownBugError.class)
+  void revivalOfDecisionShardLowersNoVersionThatFunctionHasRead() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    dropMessages(
+        matchRecipients(decisionOwners.subList(4, 7))
+            .and(Messages.COMMIT_PROTOCOL.or(Messages.OUTCOME)));
+    dropMessages(Messages.OUTCOME.and(matchRecipients(keyOwners)));
+    SimulatedClient writer = addClient();
+    SimulatedClient reader = addClient();
+    assertCommitted(startCommit(writer, createRemoteId(writer), createBlindPut("7")));
+    LongAccumulator readVersion = new LongAccumulator(Math::max, 1);
+    startTransaction(
+        reader,
+        createIdInShardOf(reader, otherKey),
+        transaction ->
+            transaction.read(
+                List.of(KEY),
+                records -> {
+                  readVersion.accumulate(records.get(KEY).getVersion());
+                  transaction.cancel();
+                },
+                () -> {}));
+    runSeconds(2);
+    loseOwnersAndRecover(decisionOwners.subList(0, 4));
+
+    KnownBugError.throwIf(
+        addClient().readSnapshot(List.of(KEY)).get(KEY).getVersion() < readVersion.get());
+  }
+
+  /** A delegate draws its ID in the shard of its member's, so a revival covers both. */
+  @Test
+  void delegatedCommitWhoseOutcomeIsLostDoesNotResolveAsAborted() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    SimulatedClient member =
+        cluster.addClient(
+            Principal.createMember("ada", List.of(Permission.parse("read,debit:" + KEY))));
+    TransactionId id =
+        Stream.generate(member::createTransactionId)
+            .limit(1_000)
+            .filter(
+                candidate -> Collections.disjoint(cluster.getDecisionOwners(candidate), keyOwners))
+            .findFirst()
+            .orElseThrow();
+    dropMessages(Messages.OUTCOME.and(Messages.TO_NODE));
+    List<Envelope> proposals = watchMessages(Messages.REGISTER_REQUEST);
+    assertCommitted(startCommit(member, id, createDecrement()));
+    TransactionId delegateId =
+        TransactionId.fromByteArray(
+            proposals.get(0).message().getRegisterRequest().getTransactionId().toByteArray());
+    assertThat(cluster.getDecisionOwners(delegateId)).isEqualTo(cluster.getDecisionOwners(id));
+
+    loseOwnersAndRecover(cluster.getDecisionOwners(id).subList(0, 5));
+
+    assertThat(resolveOutcome(id)).isIn(Outcome.COMMITTED, Outcome.EXPIRED);
+  }
+
+  private void loseOwnersAndRecover(List<SimulatedNode> owners) {
+    cluster.getClients().forEach(SimulatedClient::crash);
+    owners.forEach(SimulatedNode::crash);
+    runSeconds(1);
+    removeNetworkFaults();
+    runSeconds(15);
+    recoverShards();
   }
 
   /** The earlier release may have reported this commit, and no store is lost. */
