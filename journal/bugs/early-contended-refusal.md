@@ -22,4 +22,15 @@ At 14, where 6 and 17% of the adds did not commit either, 7 of 20 were refused. 
 So the simulator shows timeouts on saturated nodes, but no wrong estimate of the queue.
 `SaturatedOwnerScenarioTest#functionsCommitAmongAddsOnSlowOwners` is an expected failure at a slowdown of 20. There the functions all commit if the same adds go to distinct keys.
 
+Each function has to wait for a batch of adds, and the next batch for it. In that test, with 10 functions, they gave way to older adds 26 to 37 times.
+
+| Built, and not kept but for the first | Commits of 10 functions; seeds 1 and 2, one run each |
+|---|---|
+| [No backups under overload](hot-record-overload.md); seed 1 had 4 before | 6 and 10 |
+| Also, a queued function gives way only to an overdue wait | 8 and 10 |
+| Instead, every older waiting add precedes a function's lock | 7 and 5 |
+| Both | 7 and 8 |
+
+The differences are within those between seeds. With 20 functions, four seeds each refused 7 to 9.
+
 **Open conditions.** A function reads and writes a key that gets a steady stream of guarded updates. On saturated processors it is sometimes refused.

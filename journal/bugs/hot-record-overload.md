@@ -1,6 +1,6 @@
 # One record cannot take 100 guarded bookings a second
 
-**Fixed** in the simulator. Found by the benchmark profile `hot-record --guarded`.
+**Narrowed.** Found by the benchmark profile `hot-record --guarded`.
 
 **How it showed.** On 8 shared cores, real nodes refused a third of the calls, and snapshots of the record timed out. They answer every call at 30 bookings a second.
 
@@ -15,8 +15,9 @@ In the simulator, the copies of votes and accepts were over half of the owners' 
 | Without the copies that cannot count | 1,159 |
 | **And without backups under overload** | 2,000 |
 
-**Cost.** For 30 s after it has met a limit, a client's commit with voted keys takes half a round trip more. If it vanishes before its votes arrive, the attempt is abandoned.
+**Cost.** While a client knows of an overload, its commit with voted keys takes half a round trip more. If it vanishes before its votes arrive, the attempt is abandoned.
 
-**Not checked.** The profile was not rerun on real nodes, and every set of owners still has a capacity above which it refuses calls. How much the [barriers of snapshots](hot-record-snapshots-fail.md) lower it was not measured.
+**What remains.** The confirmation still makes such an add cost more than one to a record of its own, and that load is now at the owners' capacity: of 12 further runs, three refused 1, 1 and 51 adds.
+Keeping the backups off for 30 s, even after the owners had withdrawn their limit, changed no count in 8 seeds. The profile was not rerun on real nodes. How much the [barriers of snapshots](hot-record-snapshots-fail.md) lower the capacity was not measured.
 
-**Test.** `SaturatedOwnerScenarioTest#oneRecordTakesAsManyAddsAsDistinctRecords`.
+**Tests.** In `SaturatedOwnerScenarioTest`, `oneRecordTakesAddsThatWouldOverloadBackups` covers the fix at a slowdown of 14. `oneRecordTakesAsManyAddsAsDistinctRecords` is expected to fail at 19.

@@ -105,6 +105,8 @@ Before conditional writes, the first column had 225 to 256.
 after the votes, with no backups, if it has read-locked all of its keys. That costs half a round trip. At 20 times, 10 seeds had 252 to 414 commits, and a last refusal after 2.0 to 6.4 s.
 With the change, 15 seeds had 316 to 641, and 1.6 to 4.8 s. The test allows 5 s, so its margin is small.
 
+Attempts with voted keys [now use no backups under overload](hot-record-overload.md) either. That cannot help the first seconds, whose clients know of no overload, and their test still fails.
+
 **Test.** `FairQueueTest#servesEachClientOnceBeforeRetransmissions` covers the turn, and `OverloadScenarioTest#commitUsesNoBackupsUnderOverload` the backups. `CpuOverloadScenarioTest` has the regression tests, among them
 `verySlowNodesSettleEveryIdOfFloodAndServeAgain`. `LoadStepScenarioTest.keepsCommittingAfterStepFromManyClients`
 is expected to fail: in seconds 2 to 7 of a step from 25 to 500 calls a second from 4,000 clients, few calls commit.

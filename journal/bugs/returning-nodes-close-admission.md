@@ -8,3 +8,6 @@ Most of the excess is reads of receipts, route lookups and questions about overd
 [One probe for each shard](../renunciation.md#two-more-changes) halved the reads.
 
 **Test.** `SaturatedOwnerScenarioTest#bookingsCommitTenSecondsAfterKilledNodesReturn`, an expected failure: 8 of 24 slow nodes are down for 30 s. On six seeds, 15 to 51% of the bookings from 10 to 20 s after the restart failed, and none before the kill.
+
+**Later attempts,** in that test with seeds 1 and 2, one run each. With [no backups under overload](hot-record-overload.md), 18 and 23% of the bookings failed. When an owner also waited 4 s longer before it asked about a lock for which no call waited,
+37 and 15% did; that was not kept. By the simulator's costs, a booking then takes over twice the normal work: about a fifth of it is route lookups, and a sixth questions about locks.

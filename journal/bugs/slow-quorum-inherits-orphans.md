@@ -36,7 +36,7 @@ The predicted backlog of orphans has the same limit, which `OrphanBacklogTest` n
 
 **What remains.** A resolution took up to 15 s. IDs that nobody asks for stay late. The slow owner handles about 1,100 messages a second, and an abort takes at least 5, so these would need
 14 s at best, and a slower owner any longer. The owners reach about a third of that rate. Admission would have to follow the slowest owner, so that one slow node
-would limit its shards, or one message would have to abort many IDs. Neither was tried.
+would limit its shards, or one message would have to abort many IDs. Neither was tried. With the corrected [round trip](own-replies-shorten-round-trip-estimate.md) and fewer copies of votes, 2,045 were late in one run.
 
 **Tests.** In `OrphanOverloadScenarioTest`, `settlesOrphansAfterFastOwnerFails` is expected to fail; its control, without the failure, has no late ID.
 `resolvesIdsAndWritesLockedRecordsDuringBacklog` and `recoversAwaitedLockBeforeOlderLocks` cover the fix.

@@ -30,14 +30,22 @@ class SaturatedOwnerScenarioTest extends Scenario {
   private Iterator<SimulatedClient> clients;
 
   @Test
+  void oneRecordTakesAddsThatWouldOverloadBackups() {
+    startSlowCluster(/* nodeCount= */ 7, /* clientCount= */ 40, /* cpuSlowdown= */ 14);
+
+    runLoad(100, 20, index -> createIncrement(KEY)).forEach(Scenario::assertCommitted);
+  }
+
+  @Test
+  @ExpectedToFail(value = "hot-record-overload", withExceptions = KnownBugError.class)
   void oneRecordTakesAsManyAddsAsDistinctRecords() {
-    startSlowCluster(/* nodeCount= */ 7, /* clientCount= */ 40, /* cpuSlowdown= */ 16);
+    startSlowCluster(/* nodeCount= */ 7, /* clientCount= */ 40, /* cpuSlowdown= */ 19);
     runLoad(100, 10, index -> createIncrement("counter/" + index))
         .forEach(Scenario::assertCommitted);
 
     List<Call> adds = runLoad(100, 20, index -> createIncrement(KEY));
 
-    adds.forEach(Scenario::assertCommitted);
+    throwIfRefusedAsUnavailable(adds);
   }
 
   @Test
