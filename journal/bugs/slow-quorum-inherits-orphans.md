@@ -34,6 +34,9 @@ Seeds 1 to 6 refused 3 to 26 of 40 writes just before that change, and none with
 
 The predicted backlog of orphans has the same limit, which `OrphanBacklogTest` now expects. With the limit only on the measured wait, `refusesNoWriteDuringBacklog` failed.
 
+A rare write was still refused as unavailable after 8 s, because a stalled round counted as queued only if a whole quorum made it wait. It now retries if the rest of that quorum has granted its lock.
+The cause was found by reading; the two tests that had failed pass with the change.
+
 **What remains.** A resolution took up to 15 s. IDs that nobody asks for stay late. The slow owner handles about 1,100 messages a second, and an abort takes at least 5, so these would need
 14 s at best, and a slower owner any longer. The owners reach about a third of that rate. Admission would have to follow the slowest owner, so that one slow node
 would limit its shards, or one message would have to abort many IDs. Neither was tried. With the corrected [round trip](own-replies-shorten-round-trip-estimate.md) and fewer copies of votes, 2,045 were late in one run.

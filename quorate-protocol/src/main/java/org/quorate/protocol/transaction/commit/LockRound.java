@@ -191,7 +191,10 @@ abstract class LockRound extends QuorumCall<Vote> {
         continue;
       }
       QuorumTally<Vote> tally = target.getTally();
-      isQueued |= tally.hasQuorum(vote -> vote.getKind() == Vote.Kind.WAITING);
+      // A slow owner may still wait for a lock that the others have ended.
+      isQueued |=
+          tally.countReplies(vote -> vote.getKind() == Vote.Kind.WAITING) > 0
+              && tally.hasQuorum(vote -> vote.getKind() == Vote.Kind.WAITING || isFinal(vote));
       List<Vote> refusals = tally.getReplies(this::isRefusal);
       // Split votes and silent owners can leave a record with neither kind of quorum.
       if (getSendCount() > 1
