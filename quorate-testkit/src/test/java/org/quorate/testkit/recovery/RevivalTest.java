@@ -305,6 +305,13 @@ class RevivalTest {
     cluster.dropMessages(
         MessageFilters.matchKind(Message.BodyCase.REGISTER_REQUEST)
             .and(envelope -> envelope.sender().equals(client.getHost())));
+    // The write follows a quorum of read locks, so it can precede the last one.
+    cluster.dropMessages(
+        envelope ->
+            !sendsWrite
+                && envelope.sender().equals(client.getHost())
+                && envelope.message().getLockRequest().getEntriesList().stream()
+                    .anyMatch(entry -> entry.hasChange()));
     var unused = client.startCommit(id, TransactionRequest.newBuilder().put(key, "new").build());
     cluster.waitUntil(() -> cluster.countLocks() == 14, Duration.ofSeconds(5));
     if (sendsWrite) {
