@@ -107,21 +107,22 @@ An independent, model-run review read each changed test, invariant and mutation 
 
 ## Conflicts without a winner, and checked receipts
 
-An independent, model-run review read each changed or removed test, checker, model and mutation from 7298f8d2 to "Update the known issues and the changelog". Every verdict is from reading.
+An independent, model-run review read each changed or removed test, checker, model and mutation from 7298f8d2 to the revert of "Order a snapshot in a chain of appends by the floor". Every verdict is from reading.
 
 | Weaker | What it no longer detects | Smallest repair |
 |---|---|---|
 | `GatewayFaultTest#delayedRequestWithoutDeadlineDoesNotCommit` | It holds the request for 30 s, not 10 s. An ID that is 24 s old still gets its whole `timeout_ms`, up to 60 s, so it can commit after the bound | End the timeout at the ID's age of 30 s, and test it with paused owners |
 | `ConflictObserver` | It follows the product, and excuses the outage of every conflict. Such runs are now more frequent, and have no final audit | Keep the older chain in those runs, and continue |
 | `ForkedFloorScenarioTest` | The fork may get a raise of one copy. Two real copies answer too, so nothing shows that its reply does not count in that round | Drop the raises of one real copy, and assert that c waits |
-| `OrphanBacklogTest` | It compares with the product's new constant, so a limit of 0 or of `MAX_DELAY_MILLIS` passes | Assert 350 |
+| `OrphanBacklogTest` | It compared with the product's new constant, so a limit of 0 or of `MAX_DELAY_MILLIS` passed | Done: it asserts 350 |
+| `SaturatedOwnerScenarioTest`, adds to one record | The slowdown of 16 became 14 in a plain test and 19 in the expected failure. The fix was measured only at 16 | A mutation that keeps the backups, and that the test at 14 kills |
 | `RestoreTest#returningOldNodeCommitsNothing...` | It writes only after the notice has arrived, so it misses a commit before that | Start the write before the wait |
 | `LostBreakScenarioTest#breakSettlesWithOutcomeOfOrphan` | One owner with the break suffices, where all had to list it | Require a quorum |
 
 | Accepted | Verdict |
 |---|---|
-| Expected failures that became plain tests, `AnswerFilter`, `DecisionInvariant`, `RollbackObserver`, `HistoryIndex`, `RandomRun`, `RandomRevivalTest`, `RepairDelayScenarioTest`, the fault test, `LockBreak.tla` | Stricter |
-| `RivalResumptionScenarioTest`, `RestoredMachineScenarioTest`, `RandomConflictScenarioTest`, `Conflict.tla` | Deliberate: stricter for data, and they now permit [the outage](bugs/independent-fork-stops-shard.md) after a restored minority |
+| Expected failures that became plain tests, `AnswerFilter`, `DecisionInvariant`, `RollbackObserver`, `HistoryIndex`, `RandomRun`, `RandomRevivalTest`, `RepairDelayScenarioTest`, `CheckedAppendScenarioTest`, the fault test, `LockBreak.tla` | Stricter |
+| `RivalResumptionScenarioTest`, `RestoredMachineScenarioTest`, `RandomConflictScenarioTest`, `RandomMachineScenarioTest`, `RepeatedRestartScenarioTest`, `Conflict.tla` | Deliberate: as strict or stricter for data, and they now permit [the outage](bugs/independent-fork-stops-shard.md) after a restored minority |
 | `EligibilityTest` | Deliberate: probes of an advertised host are bounded, not forbidden. The bound is that of an honest requester |
 | `RevivedWriteScenarioTest`, `RevivalScenarioTest`, `LockBreakScenarioTest`, the rival in `LostBreakScenarioTest`, `ForkedLockScenarioTest` | Deliberate: a revocable proposal [without evidence](lost-breaks.md#the-lists-are-gone) expires, and is dropped even if every survivor has its write. The earlier assertions remain only for irrevocable ones |
 | `RevivalSettlementScenarioTest`, `UnopenedRevivalScenarioTest`, `AppendFloorScenarioTest`, `ForeignIdScenarioTest`, `ImportExportTest`, `ImportExpiryScenarioTest`, `CloneGuardTest`, `RecoveryCommandsTest` | Deliberate, and as exact as before |
@@ -136,5 +137,6 @@ An independent, model-run review read each changed or removed test, checker, mod
 | [late-http-commit](bugs/late-http-commit.md) | Holds for a postdated ID, and for `POST` while that endpoint stays. **It omits the timeout of a recent ID**, above |
 | [copy-reaches-original](bugs/copy-reaches-original.md), [restore-leaves-old-majority-serving](bugs/restore-leaves-old-majority-serving.md) | Holds for old nodes that no notice reaches. The rest is declined, as the files say: a command for each restored directory, and stopping a majority that was cut off |
 | [restored-copy-revives-refused-id](bugs/restored-copy-revives-refused-id.md) | Holds. By the documents of e081b48a, a silent record shard leads to the second history, so the bug needs an expected failure |
-| [postdated-id-passes-import](bugs/postdated-id-passes-import.md), [live-backup-half-applies](bugs/live-backup-half-applies.md), [orphan-tombstone-import-race](bugs/orphan-tombstone-import-race.md) | Each names a fix that is left to try: a stored horizon, the latest commit that two shards share, and a second read |
+| [postdated-id-passes-import](bugs/postdated-id-passes-import.md) | Holds without a horizon. **Not for an error below a minute**, whose horizon is known and ignored. Left to try: the shard stays closed until its clock has passed that horizon |
+| [revival-lowers-version-in-healthy-shard](bugs/revival-lowers-version-in-healthy-shard.md), [live-backup-half-applies](bugs/live-backup-half-applies.md), [orphan-tombstone-import-race](bugs/orphan-tombstone-import-race.md) | Each names a fix that is left to try: the snapshots' rule for waiters, the latest commit that two shards share, and a second read |
 | [restore-lowers-versions](bugs/restore-lowers-versions.md), [restored-chain-skips-high-version](bugs/restored-chain-skips-high-version.md), [typescript-partial-commit](bugs/typescript-partial-commit.md), [nested-transaction-on-thread](bugs/nested-transaction-on-thread.md) | Hold. The last three have a built attempt |
