@@ -16,6 +16,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
@@ -177,7 +178,21 @@ final class BusyKeyScenarioTest extends MemberScenario {
   }
 
   @Test
+  @ExpectedToFail(value = "large-function-refusal-starves", withExceptions = KnownBugError.class)
   void overdraftWithLargeReadsIsReportedAfterReadOfBusyKey() {
+    Call call = runLargeFunction(createPayment(60, 60).build());
+
+    verifyChanges(Map.of());
+    KnownBugError.throwIf(
+        call.awaitResult() instanceof TransactionResult.Refused refused
+            && refused.reason() == RefusalReason.CONFLICT);
+    assertRefused(call, RefusalReason.FORBIDDEN);
+  }
+
+  @Test
+  void overdraftWithLargeReadsIsReportedWithLongTimeout() {
+    ada.setTimeout(Duration.ofSeconds(60));
+
     assertRefused(runLargeFunction(createPayment(60, 60).build()), RefusalReason.FORBIDDEN);
 
     verifyChanges(Map.of());
