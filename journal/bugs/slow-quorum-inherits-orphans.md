@@ -32,7 +32,7 @@ without votes 1,280 were late; with that and a window of at most 192, 1,495; wit
 **Writes were refused** for as long as the backlog lasted, because the slow owner admitted no call while its jobs waited. That wait now leaves new calls about a quarter of the capacity.
 Seeds 1 to 6 refused 3 to 26 of 40 writes just before that change, and none with it. A flood of orphans is still limited to what the owners can settle (`admitsNoMoreOrphansThanItCanAbort`).
 
-The predicted backlog of orphans has the same limit, which `OrphanBacklogTest` now expects. With the limit only on the measured wait, `refusesNoWriteDuringBacklog` failed.
+The predicted backlog of orphans has the same limit, which `OrphanBacklogTest` now expects.
 
 A rare write was still refused as unavailable after 8 s, because a stalled round counted as queued only if a whole quorum made it wait. It now retries if the rest of that quorum has granted its lock.
 The cause was found by reading; the two tests that had failed pass with the change.
