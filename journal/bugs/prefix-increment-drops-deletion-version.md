@@ -23,5 +23,6 @@ The key's versions still start at 1. An import by an earlier release has left no
 **Exported copies.** At first no export had the markers, so in a copy of the target a repeated increment still deleted the later commit. A marker's hash now ends with a constant (`MarkerKeys`), which tells it
 from a retired orphan, and exports list it as a deletion. That needs no new format version: any release imports the line as a tombstone that no key has. An export under a prefix has no deletions,
 so it adds only the markers at the positions of its live records. Those of keys with `/~/` from the other layout have another position, and only an export without a prefix has them.
+An import [ignores a marker](exported-marker-skips-deletion.md) whose key has another network's record.
 
 **Tests.** `ImportExportTest#repeatedIncrementOfPrefixKeepsLaterCommit`, `repeatedIncrementOfPrefixKeepsLaterCommitInExportedCopyOfTarget` and `deletionThatAnotherPrefixHasIgnoredAppliesUnderItsOwn`, each with a mutation.

@@ -280,6 +280,31 @@ class ImportExportTest {
     assertThat(runCommand("get", copy, "email/eve").output()).endsWith("\tlater\n");
   }
 
+  /** File 1 is the base, 2 its increment, and 3 the export of a network that has only seen 2. */
+  @ParameterizedTest
+  @CsvSource({"1 3 2, false", "1 3 2, true", "13 2, false"})
+  void importedMarkerDoesNotSuppressDeletionOfEarlierRecord(String groups, boolean writesKeyAgain)
+      throws IOException {
+    String source = startNetwork();
+    String other = startNetwork();
+    String target = startNetwork();
+    runCommand("put", source, "item/saw", "old");
+    exportFile(source, 1, "--prefix=item/");
+    runCommand("delete", source, "item/saw");
+    exportFile(source, 2, "--since", directory.resolve("1").toString());
+    importConcatenation("command", other, "2", ImportMode.OVERWRITE_OLDER);
+    if (writesKeyAgain) {
+      runCommand("put", other, "item/saw", "later");
+    }
+    exportFile(other, 3);
+
+    for (String group : Splitter.on(' ').split(groups)) {
+      importConcatenation("command", target, group, ImportMode.OVERWRITE_OLDER);
+    }
+
+    assertThat(runCommand("get", target, "item/saw").output()).isEqualTo("item/saw\t2\t(absent)\n");
+  }
+
   @Test
   void deletionThatAnotherPrefixHasIgnoredAppliesUnderItsOwn() throws IOException {
     String source = startNetwork();

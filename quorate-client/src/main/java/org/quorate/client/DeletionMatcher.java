@@ -55,21 +55,34 @@ final class DeletionMatcher {
 
   /**
    * Removes the deferred deletions, and returns them under the keys that {@code client} exports.
+   * Passes the markers that {@code markers} ignores to {@code listener} instead.
    */
-  List<Map.Entry<String, VersionedValue>> matchDeletions(QuorateClient client, long timeoutMillis) {
+  List<Map.Entry<String, VersionedValue>> matchDeletions(
+      QuorateClient client,
+      long timeoutMillis,
+      MarkerFilter markers,
+      OperatorCalls.IgnoredRecordListener listener) {
     orphanKeysByKey.clear();
     // A key names its record in every snapshot, so a restart of the export discards nothing.
     RecordExporter.exportWithRestarts(
         client.getConnection(),
         ExportOptions.DEFAULT,
         timeoutMillis,
-        (key, stored) ->
-            deletionsByHash.computeIfPresent(
-                computeHash(key),
-                (hash, deletion) -> Maps.immutableEntry(key, deletion.getValue())),
+        (key, stored) -> {
+          markers.addStoredRecord(key, stored);
+          deletionsByHash.computeIfPresent(
+              computeHash(key), (hash, deletion) -> Maps.immutableEntry(key, deletion.getValue()));
+        },
         this::matchOrphan,
         () -> {});
-    List<Map.Entry<String, VersionedValue>> deletions = new ArrayList<>(deletionsByHash.values());
+    List<Map.Entry<String, VersionedValue>> deletions = new ArrayList<>();
+    for (Map.Entry<String, VersionedValue> deletion : deletionsByHash.values()) {
+      if (markers.isIgnored(deletion.getKey())) {
+        listener.handleIgnoredRecord(deletion.getKey(), /* isRepeated= */ false);
+      } else {
+        deletions.add(deletion);
+      }
+    }
     deletionsByHash.clear();
     return deletions;
   }

@@ -56,6 +56,7 @@ final class ImportSelection {
   private final List<ExportSummary> exports;
   private final Set<String> prefixes;
   private final Map<String, long[]> sortedHashesByPrefix = new HashMap<>();
+  private final Set<String> markerNetworks = new HashSet<>();
 
   /** The record that applies, for each key that may be repeated. */
   private final Map<ByteString, Candidate> candidatesByHash = new HashMap<>();
@@ -136,6 +137,15 @@ final class ImportSelection {
                     isUnderPrefix(record.getKey(), cursor.prefix)));
   }
 
+  /** Returns the records of the networks whose exports in the input have a marker. */
+  Iterator<Map.Entry<String, VersionedValue>> iterateRecordsOfMarkerNetworks() {
+    if (markerNetworks.isEmpty()) {
+      return Collections.emptyIterator();
+    }
+    return iterateMappedRecords(
+        (cursor, record) -> markerNetworks.contains(cursor.network) ? record : null);
+  }
+
   /** Returns the live records in partitions that another record of their key supersedes. */
   Iterator<Map.Entry<String, VersionedValue>> iterateSupersededRecords() {
     if (candidatesByHash.isEmpty()) {
@@ -188,6 +198,9 @@ final class ImportSelection {
       hashes.add(hash);
       if (HashedKeys.isHashedKey(key)) {
         deletionPrefixes.add(cursor.prefix);
+        if (!isHashedDeletion(key)) {
+          markerNetworks.add(cursor.network);
+        }
         continue;
       }
       checkArgument(

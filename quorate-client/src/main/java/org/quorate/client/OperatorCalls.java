@@ -25,9 +25,12 @@ import org.quorate.protocol.wire.StatusReply;
  * messages, which may change with any release; applications do not need them.
  */
 public final class OperatorCalls {
-  /** Receives each record that an import ignores, before the import reads the next one. */
+  /** Receives each record that an import ignores; a repeated one before it reads the next. */
   public interface IgnoredRecordListener {
-    /** {@code isRepeated} is false for a hashed deletion outside the prefix of its export. */
+    /**
+     * {@code isRepeated} is false for a hashed deletion outside the prefix of its export, and for a
+     * marker.
+     */
     void handleIgnoredRecord(String key, boolean isRepeated);
   }
 

@@ -190,6 +190,7 @@ final class RecordImporter {
     ImportWindow limit = new ImportWindow(connection);
     try {
       ImportSelection selection = new ImportSelection(input, exports, this::scanPrefix);
+      MarkerFilter markerFilter = new MarkerFilter(selection.iterateRecordsOfMarkerNetworks());
       RevocationImporter.importRevocations(connection, exports, timeoutMillis);
       runBatches(
           selection.iteratePrefixDeletions(),
@@ -207,7 +208,10 @@ final class RecordImporter {
         runItemBatches(deletions.deferDeletions(records), limit, this::importBatch);
         if (deletions.hasDeletions()) {
           runItemBatches(
-              deletions.matchDeletions(selectWorker(), timeoutMillis).iterator(),
+              deletions
+                  .matchDeletions(
+                      selectWorker(), timeoutMillis, markerFilter, ignoredRecordListener)
+                  .iterator(),
               limit,
               this::importBatch);
         }
