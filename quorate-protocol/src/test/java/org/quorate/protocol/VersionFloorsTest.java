@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.wire.ReplacedChain;
 import org.quorate.protocol.wire.Route;
+import org.quorate.testing.KnownBugError;
 
 class VersionFloorsTest {
   private static final long TIMESTAMP =
@@ -60,6 +63,35 @@ class VersionFloorsTest {
             VersionFloors.raiseExportedVersion(
                 version, TIMESTAMP + exportOffsetMicros, route, storedVersion))
         .isEqualTo(expectsRise ? floor + version : version);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "create-empty-with-older-export-lowers-versions",
+      withExceptions = KnownBugError.class)
+  void olderExportRaisesVersionAfterEmptyShardsWithoutKnownRoute() {
+    long exportedVersion = 1;
+    long firstVersion = importIntoEmptyShard(exportedVersion, /* revivalMinute= */ 1);
+    long secondVersion = importIntoEmptyShard(firstVersion, /* revivalMinute= */ 2);
+
+    long thirdVersion = importIntoEmptyShard(exportedVersion, /* revivalMinute= */ 3);
+
+    assertThat(List.of(exportedVersion, firstVersion, secondVersion)).isSorted();
+    KnownBugError.throwIf(thirdVersion <= secondVersion);
+  }
+
+  /** The shard's floor follows the clock, and its route lists no earlier floor. */
+  private static long importIntoEmptyShard(long exportedVersion, int revivalMinute) {
+    long offsetMicros = revivalMinute * 60_000_000L;
+    long floor = (1L << 44) + offsetMicros;
+    Route route =
+        Route.newBuilder()
+            .setVersionFloor(floor)
+            .setReplacedChain(
+                ReplacedChain.newBuilder().setRevivalMillis((TIMESTAMP + offsetMicros) / 1_000))
+            .build();
+    return VersionFloors.raiseExportedVersion(
+        exportedVersion, TIMESTAMP + offsetMicros - 1_000_000, route, floor);
   }
 
   /** The versions are modification times in microseconds, a year apart. */
