@@ -39,6 +39,9 @@ Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These ol
   test of their own.
 - `admitsNoMoreDeclinesThanItCanSettle` is near its lower bound of admitted IDs, so an unrelated change can break it.
 - `ForkedOutcomeScenarioTest#forkStopsAfterItsLookupAtRefusingOwner` misses its state with seeds 4 and 5, where the fork never sends the write to the other shard.
+- In one run of `SiblingProcessTest` on loaded cores, `leave` refused the last node of a machine 6 s after another machine had started. That one was not yet eligible, perhaps because
+  the sibling that relayed its probe had just left. The test now waits for its eligibility.
+- `RandomRevivalTest` does not excuse [revival-half-applies](bugs/revival-half-applies.md) where a lost outcome leaves no evidence. Its seed 4 showed that at 0a6fa955, so a change of timing can fail a seed.
 - `AgedOutageScenarioTest#shortOutageOfThreeOwnersCopiesNoOldOutcome` fails with seeds 3 and 4. There the other shard loses only one owner, whose substitute makes the documented small copy after 36 s.
 - The traffic bound of `formsALargeNetwork` held on its own seed but not on seeds 2 and 4, so an unrelated change can break it.
 - The benchmark divides its figures for each node by the number of nodes that answered at its start, which is too low under overload.
@@ -75,3 +78,9 @@ All are from reading the code.
 - With every owner above its limit, `status` says "no quorum; 7 of 7 owners active", while `recover` by reading says that every shard has one.
 - After the growth of a full network, all 18 nodes were in a cooldown or had declined a shard, four of them empty. No repair should then be possible for up to 10 minutes.
 - By reading, `leave` on a network's only machine retires its siblings, and then says that nothing was changed. The next start replaces them.
+
+## From tests of delegates and adoptions
+
+- A delegate draws its ID at the depth of its deepest known route. If the member's receipt is then in another shard, a loss of the delegate's decision shard keeps the member's ID unsettled. By reading.
+- On an adopted network that its comparison keeps closed, plain `recover` says "nothing to revive". `status` names the right command.
+- A TypeScript commit that every gateway refuses for its host is `unknown` without a message. By reading.

@@ -65,6 +65,8 @@ The fault test's checks are below. Each patch was temporary, in a run of 3 nodes
 | No refused ID was watched | All are. One client declines after a read and vanishes, and its votes show its lock. | No patch was tried. One run saw the locks of 286 refused IDs. |
 | Few killed or frozen commands held a lock | The relay delays a command, and blocks it once a quorum has locked its receipt. | No patch was tried. It stopped 7 of 10 commands; letting datagrams through in steps stopped 1 of 9. |
 
+**Tests on real processes under load.** At e277d388, the nine classes or cases that the review had named as most likely to fail by chance ran 20 times each, at a load of about 20 to 80 on 32 cores. None failed.
+
 **Limits.**
 
 - The invariants on agreement pause from a rollback outside the fault model until the cluster has settled. That part of the

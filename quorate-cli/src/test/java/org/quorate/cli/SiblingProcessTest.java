@@ -312,6 +312,13 @@ class SiblingProcessTest {
         "--data-directory=" + root.resolve("other"),
         "--listen=127.0.0.1:" + (basePort + 2),
         "--invite=" + directory.resolve("invite"));
+    try (QuorateClient client = connectClient()) {
+      while (client.getNetworkStatus().nodes().stream()
+          .noneMatch(
+              node -> node.isEligible() && node.peer().address().getPort() == basePort + 2)) {
+        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      }
+    }
   }
 
   private void verifyValuesAtOtherMachine() throws IOException {

@@ -154,6 +154,33 @@ class RevocationScenarioTest extends Scenario {
     assertThat(replies).allMatch(envelope -> envelope.message().hasCredentialRejection());
   }
 
+  /** Two of four machines confirm the revocation, and the other two catch up from each other. */
+  @Test
+  @ExpectedToFail(
+      value = "returning-half-serves-revoked-member",
+      withExceptions = KnownBugError.class)
+  void returningHalfOfSmallNetworkServesNoRevokedMember() {
+    startCluster(4);
+    List<SimulatedNode> returning = List.of(nodeB, nodeC);
+    returning.forEach(SimulatedNode::crash);
+    SimulatedNode[] others = cluster.getRunningNodes().toArray(SimulatedNode[]::new);
+    revokeSubjects(nodeA, List.of("ada"));
+    runSeconds(REVOCATION_BOUND_SECONDS);
+    SimulatedClient member = cluster.addClient(createMember("ada", ISSUED_MILLIS));
+    List<Envelope> replies = watchMessages(Messages.matchRecipients(member));
+    dropMessages(Messages.matchSenders(others));
+
+    returning.forEach(SimulatedNode::start);
+    for (int index = 0; index < 8; index++) {
+      sendRouteRequests(member, returning);
+      cluster.runFor(Duration.ofMillis(500));
+    }
+
+    KnownBugError.throwIf(
+        replies.stream().anyMatch(envelope -> envelope.message().hasRouteUpdate()));
+    assertThat(replies).isEmpty();
+  }
+
   @Test
   void servesValidMemberAfterRestartOfAllNodesOfLargeNetworkWithLostMinority() {
     startCluster(9);
