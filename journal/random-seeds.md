@@ -62,3 +62,8 @@ Seeds 930001 to 931200 at 007689e6 had no failure. 930559 and 930657 were inconc
 
 Seeds 940001 to 944000 at 9205964b had no failure, and 940324 was inconclusive. The simulator attributed 942728 to [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md),
 and 940569, 941327, 942295 and 943408 to fork-deletes-commits. The first three of those were replayed: in each, three or four nodes returned from volume snapshots at once, and one of them resumed a role.
+
+## With no chain that prevails
+
+Seeds 950001 to 951000 at 193136bb, which also have siblings, holds and revocations, had no failure. Eight ended as [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md):
+950031, 950167, 950323, 950324, 950518, 950688, 950841 and 950947. None was replayed. Before [that change](bugs/larger-fork-replaces-chain.md), 1 of 4,000 did.

@@ -13,7 +13,8 @@ recorded, are gone. Rejections that 0.3.0 has stored still hold, because their f
 
 **Cost.** A restored minority now [stops the network](independent-fork-stops-shard.md) too, if its volume snapshot is from an epoch that the network has resumed, and if it was cut off for long enough to resume.
 The snapshot of one founder from its time as the only node can then stop every shard. 13 scenario cases that had asserted continued service now assert the stop, that nothing is set aside, and service after `--keep`.
-The random runs excuse every such stop as that known issue. A snapshot from an epoch that ended by an ordinary handoff still stops nothing.
+The random runs excuse every such stop as that known issue: 8 of 1,000 seeds, where it was 1 of 4,000.
+Such stops exposed [two](fork-outlives-revival.md) further [bugs](conflict-misses-overlapping-shards.md). A snapshot from an epoch that ended by an ordinary handoff still stops nothing.
 
 **Rules that failed.** Each let some fork win.
 

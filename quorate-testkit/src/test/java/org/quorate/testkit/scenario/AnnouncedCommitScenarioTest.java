@@ -6,7 +6,9 @@ import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -34,6 +36,7 @@ import org.quorate.client.status.NetworkStatus;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Decision;
@@ -42,6 +45,7 @@ import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.testkit.simulation.PendingResult;
+import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -273,9 +277,16 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
     startShardedCluster(createSettings().withoutInvariantChecks());
     TransactionId id = installOldOutcomes(1);
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
-    List<SimulatedNode> owners =
-        Collections.disjoint(keyOwners, cluster.getDecisionOwners(id)) ? keyOwners : otherOwners;
-    owners.subList(0, 4).forEach(SimulatedNode::crash);
+    // The receipt has position 0, so the shard of that position must stay too.
+    Iterable<ShardMap.Entry> shards = cluster.getShardMap().getEntries();
+    List<SimulatedNode> keptOwners = new ArrayList<>(cluster.getDecisionOwners(id));
+    keptOwners.addAll(
+        Iterables.find(shards, entry -> Shards.getStart(entry.getRoute().getShard()) == 0)
+            .activeOwners());
+    Iterables.find(shards, entry -> Collections.disjoint(entry.activeOwners(), keptOwners))
+        .activeOwners()
+        .subList(0, 4)
+        .forEach(SimulatedNode::crash);
     runSeconds(15);
 
     recoverShards();

@@ -13,7 +13,7 @@ import org.quorate.testkit.simulation.network.LinkModel;
 
 /** The crash of a client with many long functions must not limit the calls of other clients. */
 class ClientCrashAdmissionScenarioTest extends Scenario {
-  private static final int PUT_COUNT = 100;
+  private static final int PUT_COUNT = 300;
 
   @Test
   void admitsCallsOnIdleNodes() {
@@ -49,7 +49,7 @@ class ClientCrashAdmissionScenarioTest extends Scenario {
       puts.add(
           startCommit(
               otherClient, TransactionRequest.newBuilder().put("put/" + index, "1").build()));
-      cluster.runFor(Duration.ofMillis(100));
+      cluster.runFor(Duration.ofSeconds(10).dividedBy(PUT_COUNT));
     }
 
     assertThat(countCommits(puts)).isEqualTo(PUT_COUNT);

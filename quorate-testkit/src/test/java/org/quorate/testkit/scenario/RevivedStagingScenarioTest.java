@@ -3,11 +3,12 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -30,9 +31,11 @@ class RevivedStagingScenarioTest extends Scenario {
     verifyJoinKeepsCommits(spare, List.of(nodeB, nodeC), /* startsWithOwners= */ false);
   }
 
+  /** With slow clocks, the resumption of the lost owners is no conflict with the revival. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void fencedSurvivorBringsNoStagedRowIntoEarlierGeneration(boolean startsWithOwners) {
+  @CsvSource({"false, 0", "true, 0", "false, -10", "true, -10"})
+  void fencedSurvivorBringsNoStagedRowIntoEarlierGeneration(
+      boolean startsWithOwners, int clockOffsetMinutes) {
     startCluster(5, createSettings().withoutInvariantChecks());
     List<SimulatedNode> owners = cluster.getOwners(KEY);
     List<SimulatedNode> survivors = owners.subList(0, 2);
@@ -45,6 +48,7 @@ class RevivedStagingScenarioTest extends Scenario {
     SimulatedNode spare = Iterables.find(survivors, node -> !cluster.getOwners(KEY).contains(node));
     dropMessages(Messages.matchMessage(Message::hasStageReply));
     cluster.addNode();
+    lostOwners.forEach(node -> node.setClockOffset(Duration.ofMinutes(clockOffsetMinutes)));
 
     verifyJoinKeepsCommits(spare, lostOwners, startsWithOwners);
   }
