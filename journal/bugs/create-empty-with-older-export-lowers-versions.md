@@ -1,15 +1,26 @@
-# An older export lowers versions after repeated `--create-empty`
+# An older export lowered versions after repeated `--create-empty`
 
-**Open.** Found by an independent, model-run test on real processes, in 2 of 2 runs with correct clocks. It is what remains of [repeated-create-empty-lowers-versions](repeated-create-empty-lowers-versions.md).
+**Fixed.** Found by an independent, model-run test on real processes, in 2 of 2 runs with correct clocks. It is what remained of [repeated-create-empty-lowers-versions](repeated-create-empty-lowers-versions.md).
 
-**How it shows.** Three times, a shard loses every copy, all nodes restart, and `recover --create-empty` and an import follow. The third import is of the first export.
-A version fell from 64700258713606 to 32350172872705. A stale `expect` was still refused, because the versions differ.
+**How it showed.** Three times, a shard loses every copy, all nodes restart, and `recover --create-empty` and an import follow. The third import is of the first export.
+A version fell from 64700258713606 to 32350172872705.
 
-**Cause,** by reading. After the restart no node knows the lost route, so the empty shard lists no earlier floor. The second import adds its floor to versions that include the first one, which puts them
+**Cause.** After the restart no node knows the lost route, so the empty shard lists no earlier floor. The second import added its floor to versions that included the first one, which put them
 a year ahead of the clock. The third floor is the clock, and the first export has no version that shows the lead.
 
-**To avoid it,** import the latest export.
+**Fix.** An export states each shard's floors in its field `network`. An import of this generation's export adds those that precede all of a shard's own to its route, in the handoff that raises the import watermark.
+A line then keeps only its distance from its floor. That also covers the export of a history that the restore of an older backup has lost.
 
-**Fix to try.** An export states each shard's floor, and an import keeps only a version's distance from it. That changes the export format, and no attempt was built.
+| Option | Verdict |
+|---|---|
+| A new field or `format_version` | Rejected. Release 0.3.0 refuses a later version, and takes an unknown part of `network` for a restore ID, which has no effect. |
+| Subtract the floor in the importer alone | Rejected. A selection from the same export has no floors, so its lines would replace later commits. |
+| Also add a floor between two listed ones | Rejected. It reorders the lines that were imported before. |
 
-**Test.** `VersionFloorsTest#olderExportRaisesVersionAfterEmptyShardsWithoutKnownRoute` is expected to fail. It runs the import's version function on three such routes, and starts no node.
+**Cost.** About 20 bytes in an export for each revived shard, and 9 for each earlier floor.
+
+**Left.** Lines without floors still get the sum, if they are the first to be imported: a selection, an export of 0.3.0, or one from before an adoption or a restore. Later lines keep that sum, so that their order holds.
+That, and a version above the new floor, are imported versions ahead of the clock; see [restore-lowers-versions](restore-lowers-versions.md).
+The floors change nothing for [restored-chain-skips-high-version](restored-chain-skips-high-version.md), whose lines are outside an export or from a network without floors.
+
+**Tests.** `EmptyShardImportTest` and `VersionFloorsTest`, with two mutations.

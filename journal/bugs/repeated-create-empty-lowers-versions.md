@@ -9,6 +9,6 @@
 **Fix.** An empty shard takes the floors of its lost route, if a node knows that. And a version above the floor gets the floor added if every export in the input is this network's own, and precedes the revival.
 
 **Cost.** If the versions are a source's times in microseconds, its later lines are then [skipped and named](restored-chain-skips-high-version.md) until they pass the added floor.
-Without a known route, each `--create-empty` still adds one floor to the versions. An export from before two such revivals can then still [give lower versions](create-empty-with-older-export-lowers-versions.md) than the second one had.
+Without a known route, the shard [takes the floors from the export](create-empty-with-older-export-lowers-versions.md).
 
 **Tests.** `RecoveryCommandsTest#importIntoEmptyShardPassesLostVersionsThatAreAheadOfClock`, `EmptyShardScenarioTest#secondEmptyShardListsFloorOfFirst` and `VersionFloorsTest`.

@@ -54,4 +54,4 @@ The other cases are trade-offs: the floor that one execution needs lowers versio
 (`runningClientReadsNoLowerVersionAfterRestoreOnSlowClock`). Otherwise its calls are unavailable until it restarts without its `routes-*` file. That also holds for a gateway.
 It does not cover a new client, or versions that were far above their floor.
 
-**Open conditions.** A revival uses the clock to choose versions above the lost ones. Versions can fall if the clocks of both the new owner and the operator are wrong at one of two revivals. They can also fall if they were ahead of the clock, which happens after an import of such versions, or after a revival of records with over 50 million commits (for 1 s for each million).
+**Open conditions.** A revival uses the clock to choose versions above the lost ones. Versions can fall if the clocks of both the new owner and the operator are wrong at one of two revivals. They can also fall if they were ahead of the clock, which happens after an import of such versions or of [lines without their floors](create-empty-with-older-export-lowers-versions.md), or after a revival of records with over 50 million commits (for 1 s for each million).

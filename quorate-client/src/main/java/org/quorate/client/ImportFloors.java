@@ -2,6 +2,7 @@ package org.quorate.client;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.protocol.Keys;
@@ -16,6 +17,7 @@ final class ImportFloors {
   private final ClientConnection connection;
   private final List<String> keys;
   private final long timeoutMillis;
+  private final Map<Route, Route> extendedRoutes = new HashMap<>();
   private Map<String, Route> routesByKey;
 
   ImportFloors(ClientConnection connection, List<String> keys, long timeoutMillis) {
@@ -37,6 +39,21 @@ final class ImportFloors {
       routesByKey = readCachedRoutes();
     }
     return getCachedRoute(key);
+  }
+
+  /**
+   * Like the other overload, with the floors of {@code exportedRoutes}, which the shard lists only
+   * from the import's first write.
+   */
+  Route findRoute(String key, long version, List<Route> exportedRoutes) {
+    Route route = findRoute(key, version);
+    return route.getVersionFloor() == 0
+        ? route
+        : extendedRoutes.computeIfAbsent(
+            route,
+            unused ->
+                VersionFloors.addEarlierFloors(
+                    route, VersionFloors.listFloors(exportedRoutes, route.getShard())));
   }
 
   private Route getCachedRoute(String key) {

@@ -30,6 +30,7 @@ import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Revocation;
+import org.quorate.protocol.wire.Route;
 
 /** Implements {@link QuorateClient#exportRecords}: passes pages from the loop to the caller. */
 final class RecordExporter {
@@ -56,6 +57,7 @@ final class RecordExporter {
   private List<String> missingShards = ImmutableList.of();
   private Set<String> restoreIds = ImmutableSet.of();
   private Set<QuorumOrigin> pinOrigins = ImmutableSet.of();
+  private List<Route> floorRoutes = ImmutableList.of();
 
   RecordExporter(ClientConnection connection, ExportOptions options) {
     this.options = options;
@@ -122,7 +124,8 @@ final class RecordExporter {
       throw new UnavailableException(failure.get());
     }
     return new ExportSummary(
-        new ExportOrigin(network, connection.getLayout(), restoreIds, pinOrigins).encode(),
+        new ExportOrigin(network, connection.getLayout(), restoreIds, pinOrigins, floorRoutes)
+            .encode(),
         timestamp,
         options.prefix(),
         missingShards,
@@ -181,6 +184,11 @@ final class RecordExporter {
               public void handlePage(Map<String, VersionedValue> records, Runnable onConsumed) {
                 pages.add(
                     Optional.of(new Page(records, pageTombstones, pageOmittedKeys, onConsumed)));
+              }
+
+              @Override
+              public void handleFloors(List<Route> routes) {
+                floorRoutes = routes;
               }
 
               @Override

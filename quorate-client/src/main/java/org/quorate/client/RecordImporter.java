@@ -117,6 +117,9 @@ final class RecordImporter {
   private final List<ExportSummary> exports;
   private final List<ExportSummary> ownExports;
 
+  /** The shards and floors that {@link #ownExports} state. */
+  private final List<Route> floorRoutes = new ArrayList<>();
+
   /** False if all records are known to be from exports of this generation. */
   private final boolean mayBeForeign;
 
@@ -163,6 +166,8 @@ final class RecordImporter {
         ImmutableList.copyOf(
             Iterables.filter(
                 exports, export -> ExportOrigin.parseNetwork(export.network()).equals(network)));
+    ownExports.forEach(
+        export -> floorRoutes.addAll(ExportOrigin.parseFloorRoutes(export.network())));
     mayBeForeign = exports.isEmpty() || ownExports.size() < exports.size();
     exportTimestamp =
         mayBeForeign
@@ -301,7 +306,8 @@ final class RecordImporter {
       return readiness;
     }
     long exportTimestamp = Collections.max(Lists.transform(ownExports, ExportSummary::timestamp));
-    return runPreparation(preparation -> preparation.prepareOwnExport(exportTimestamp));
+    return runPreparation(
+        preparation -> preparation.prepareOwnExport(exportTimestamp, floorRoutes));
   }
 
   private ImportReadiness runPreparation(Consumer<ImportPreparation> starter) {
@@ -422,7 +428,7 @@ final class RecordImporter {
       ImportFloors floors = new ImportFloors(client.getConnection(), keys, timeoutMillis);
       for (String key : keys) {
         VersionedValue row = requireNonNull(stored.get(key));
-        Route route = floors.findRoute(key, row.getVersion());
+        Route route = floors.findRoute(key, row.getVersion(), floorRoutes);
         long offset = orphans.getOffset(key);
         if (offset > 0
             && Iterables.any(
@@ -480,7 +486,7 @@ final class RecordImporter {
               client.getConnection(), Lists.transform(batch, Item::key), timeoutMillis);
       for (Item item : batch) {
         VersionedValue row = stored.getOrDefault(item.key(), ABSENT);
-        Route route = floors.findRoute(item.key(), row.getVersion());
+        Route route = floors.findRoute(item.key(), row.getVersion(), floorRoutes);
         long offset = orphans.getOffset(item.key());
         VersionedValue current =
             offset == 0

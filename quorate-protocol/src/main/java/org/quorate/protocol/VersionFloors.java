@@ -1,8 +1,13 @@
 package org.quorate.protocol;
 
+import com.google.common.collect.Ordering;
 import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Route;
+import org.quorate.protocol.wire.RouteOrBuilder;
 
 /**
  * Arithmetic on the versions of a revived shard. Clients may have seen versions that no survivor
@@ -92,6 +97,51 @@ public final class VersionFloors {
     route.setVersionFloor(floor);
   }
 
+  /** Returns a route that has only the shard and the floors of {@code route}. */
+  public static Route selectFloors(Route route) {
+    return Route.newBuilder()
+        .setShard(route.getShard())
+        .setVersionFloor(route.getVersionFloor())
+        .addAllEarlierVersionFloors(route.getEarlierVersionFloorsList())
+        .build();
+  }
+
+  /** Returns the floors of those {@code routes} that overlap {@code shard}. */
+  public static List<Long> listFloors(Iterable<Route> routes, long shard) {
+    List<Long> floors = new ArrayList<>();
+    for (Route route : routes) {
+      if (Shards.overlaps(route.getShard(), shard)) {
+        floors.add(route.getVersionFloor());
+        floors.addAll(route.getEarlierVersionFloorsList());
+      }
+    }
+    return Ordering.natural().greatestOf(new HashSet<>(floors), MAX_EARLIER_FLOOR_COUNT);
+  }
+
+  /**
+   * Returns {@code route} with those {@code exportedFloors} that precede all of its own. A shard
+   * that was created empty may not know them, and an import would then add two floors, whose sum is
+   * ahead of the next one. A floor between two listed ones would reorder the imported versions.
+   */
+  public static Route addEarlierFloors(Route route, List<Long> exportedFloors) {
+    Route.Builder builder = route.toBuilder();
+    for (long floor : Ordering.natural().reverse().sortedCopy(exportedFloors)) {
+      if (floor > 0
+          && floor < getFirstFloor(builder)
+          && builder.getEarlierVersionFloorsCount() < MAX_EARLIER_FLOOR_COUNT) {
+        builder.addEarlierVersionFloors(floor);
+      }
+    }
+    return builder.build();
+  }
+
+  private static long getFirstFloor(RouteOrBuilder route) {
+    int earlierCount = route.getEarlierVersionFloorsCount();
+    return earlierCount == 0
+        ? route.getVersionFloor()
+        : route.getEarlierVersionFloors(earlierCount - 1);
+  }
+
   /** Returns what a stored or exported {@code version} becomes under the floor of {@code route}. */
   public static long raiseVersion(long version, Route route) {
     if (version >= route.getVersionFloor()) {
@@ -118,18 +168,14 @@ public final class VersionFloors {
     if (version >= MIN_IGNORED_VERSION || isStoredUnchanged) {
       return raised;
     }
-    int earlierCount = route.getEarlierVersionFloorsCount();
-    long firstFloor =
-        earlierCount == 0
-            ? route.getVersionFloor()
-            : route.getEarlierVersionFloors(earlierCount - 1);
-    return raiseVersion(firstFloor + version, route);
+    return raiseVersion(getFirstFloor(route) + version, route);
   }
 
   /**
    * Like {@link #raiseVersion}, for a {@code version} that this network had at {@code
    * exportTimestamp}. A later revival may have lost its successors, and chosen a floor below it.
-   * The floor is then added, unless {@code storedVersion} shows an import that has not added it.
+   * The floor is then added, unless {@code storedVersion} shows an import that has not added it. It
+   * is also added if {@code storedVersion} shows an import that preceded {@link #addEarlierFloors}.
    */
   public static long raiseExportedVersion(
       long version, long exportTimestamp, Route route, long storedVersion) {
@@ -137,8 +183,11 @@ public final class VersionFloors {
         exportTimestamp / 1_000 < route.getReplacedChain().getRevivalMillis()
             && version >= route.getVersionFloor()
             && version < MIN_IGNORED_VERSION;
-    return isAboveLaterFloor && !followsByCommits(storedVersion, version)
-        ? route.getVersionFloor() + version
+    long sum = route.getVersionFloor() + version;
+    boolean isStoredAsSum =
+        version < route.getVersionFloor() && Math.abs(storedVersion - sum) < MAX_COMMIT_COUNT;
+    return isStoredAsSum || (isAboveLaterFloor && !followsByCommits(storedVersion, version))
+        ? sum
         : raiseVersion(version, route);
   }
 

@@ -9,10 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.wire.ReplacedChain;
 import org.quorate.protocol.wire.Route;
-import org.quorate.testing.KnownBugError;
 
 class VersionFloorsTest {
   private static final long TIMESTAMP =
@@ -66,24 +64,48 @@ class VersionFloorsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "create-empty-with-older-export-lowers-versions",
-      withExceptions = KnownBugError.class)
   void olderExportRaisesVersionAfterEmptyShardsWithoutKnownRoute() {
     long exportedVersion = 1;
-    long firstVersion = importIntoEmptyShard(exportedVersion, /* revivalMinute= */ 1);
-    long secondVersion = importIntoEmptyShard(firstVersion, /* revivalMinute= */ 2);
+    long firstVersion = importIntoEmptyShard(exportedVersion, List.of(), /* revivalMinute= */ 1);
+    long secondVersion =
+        importIntoEmptyShard(firstVersion, List.of(computeMinuteFloor(1)), /* revivalMinute= */ 2);
 
-    long thirdVersion = importIntoEmptyShard(exportedVersion, /* revivalMinute= */ 3);
+    long thirdVersion = importIntoEmptyShard(exportedVersion, List.of(), /* revivalMinute= */ 3);
 
     assertThat(List.of(exportedVersion, firstVersion, secondVersion)).isSorted();
-    KnownBugError.throwIf(thirdVersion <= secondVersion);
+    assertThat(thirdVersion).isGreaterThan(secondVersion);
+  }
+
+  @Test
+  void routeAddsOnlyFloorsBelowItsOwn() {
+    Route route = Route.newBuilder().setVersionFloor(50).addEarlierVersionFloors(30).build();
+
+    assertThat(
+            VersionFloors.addEarlierFloors(route, List.of(10L, 60L, 40L, 30L, 20L, 0L, -1L))
+                .getEarlierVersionFloorsList())
+        .containsExactly(30L, 20L, 10L);
+  }
+
+  @Test
+  void lineKeepsOrderWithRecordThatWasImportedBeforeItsFloorWasListed() {
+    long version = computeMinuteFloor(1) + 7;
+    Route route = Route.newBuilder().setVersionFloor(computeMinuteFloor(2)).build();
+    long storedVersion = VersionFloors.raiseVersion(version, route);
+    Route extendedRoute = VersionFloors.addEarlierFloors(route, List.of(computeMinuteFloor(1)));
+
+    assertThat(VersionFloors.raiseExportedVersion(version + 1, 0, extendedRoute, storedVersion))
+        .isEqualTo(storedVersion + 1);
+  }
+
+  private static long computeMinuteFloor(int revivalMinute) {
+    return (1L << 44) + revivalMinute * 60_000_000L;
   }
 
   /** The shard's floor follows the clock, and its route lists no earlier floor. */
-  private static long importIntoEmptyShard(long exportedVersion, int revivalMinute) {
+  private static long importIntoEmptyShard(
+      long exportedVersion, List<Long> exportedFloors, int revivalMinute) {
     long offsetMicros = revivalMinute * 60_000_000L;
-    long floor = (1L << 44) + offsetMicros;
+    long floor = computeMinuteFloor(revivalMinute);
     Route route =
         Route.newBuilder()
             .setVersionFloor(floor)
@@ -91,7 +113,10 @@ class VersionFloorsTest {
                 ReplacedChain.newBuilder().setRevivalMillis((TIMESTAMP + offsetMicros) / 1_000))
             .build();
     return VersionFloors.raiseExportedVersion(
-        exportedVersion, TIMESTAMP + offsetMicros - 1_000_000, route, floor);
+        exportedVersion,
+        TIMESTAMP + offsetMicros - 1_000_000,
+        VersionFloors.addEarlierFloors(route, exportedFloors),
+        floor);
   }
 
   /** The versions are modification times in microseconds, a year apart. */

@@ -10,11 +10,13 @@ import org.quorate.protocol.IdScope;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.transaction.ForeignIds;
 import org.quorate.protocol.wire.ImportReply;
 import org.quorate.protocol.wire.ImportRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.Route;
 
 /** An owner's part before an import: it has the watermark raised, and reports foreign outcomes. */
 public final class ImportService {
@@ -43,10 +45,17 @@ public final class ImportService {
     if (request.getWatermarkMillis() <= clock.getIdMillis()) {
       replica.getHandoff().requestImportWatermark(request.getWatermarkMillis());
     }
+    Route route = replica.getRoute().wire();
+    Route extendedRoute = VersionFloors.addEarlierFloors(route, request.getExportedFloorsList());
+    boolean listsFloors = extendedRoute.equals(route);
+    if (!listsFloors) {
+      replica.getHandoff().requestEarlierFloors(extendedRoute.getEarlierVersionFloorsList());
+    }
     ImportReply.Builder reply =
         ImportReply.newBuilder()
             .setVoter(replica.getVoter())
-            .setIsReady(replica.getImportWatermarkMillis() >= request.getWatermarkMillis());
+            .setIsReady(
+                listsFloors && replica.getImportWatermarkMillis() >= request.getWatermarkMillis());
     if (reply.getIsReady() && request.getChecksForeignOutcomes()) {
       ForeignOutcomeScan scan =
           scans.computeIfAbsent(

@@ -2,9 +2,11 @@ package org.quorate.node.replica;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** This node's attempt to replace one configuration, and the requests for its successors. */
@@ -31,6 +33,7 @@ public final class HandoffProgress {
   private boolean isOpenRequested;
   private boolean isRevivalStepRequested;
   private long requestedImportMillis;
+  private List<Long> requestedFloors = ImmutableList.of();
 
   public State getState() {
     return state;
@@ -104,6 +107,15 @@ public final class HandoffProgress {
   /** Asks for successors whose import watermark is at least {@code millis}. */
   public void requestImportWatermark(long millis) {
     requestedImportMillis = Math.max(requestedImportMillis, millis);
+  }
+
+  /** Asks for successors that list the earlier version {@code floors} of an import. */
+  public void requestEarlierFloors(List<Long> floors) {
+    requestedFloors = floors;
+  }
+
+  public List<Long> getRequestedFloors() {
+    return requestedFloors;
   }
 
   public long getRequestedImportMillis() {

@@ -420,9 +420,12 @@ public final class Replica {
     return getConfiguration().getRoute().getImportWatermarkMillis();
   }
 
-  /** Returns whether an import waits for a handoff that raises the import watermark. */
+  /**
+   * Returns whether an import waits for a handoff that raises the import watermark, or adds floors.
+   */
   public boolean isImportMarkRequested() {
-    return handoff.getRequestedImportMillis() > getImportWatermarkMillis();
+    return handoff.getRequestedImportMillis() > getImportWatermarkMillis()
+        || !handoff.getRequestedFloors().isEmpty();
   }
 
   /** Returns whether the decision record of {@code transactionId} is deleted (R10). */

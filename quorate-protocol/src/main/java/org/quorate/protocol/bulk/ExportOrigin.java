@@ -3,12 +3,14 @@ package org.quorate.protocol.bulk;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Iterables;
 import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -19,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Invite;
 import org.quorate.protocol.KeyLayout;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.Route;
 
 /**
  * The content of {@link ExportSummary#network}. It is one string, so that every release imports it.
@@ -28,18 +32,32 @@ import org.quorate.protocol.wire.QuorumOrigin;
  * @param restoreIds name the latest adoption or revival of each shard. The halves of a split
  *     inherit theirs, and every adoption or revival makes a new one
  * @param pinOrigins the configurations that the records came from
+ * @param floorRoutes the shard and the version floors of each of those that has a floor
  */
 public record ExportOrigin(
-    String network, KeyLayout layout, Set<String> restoreIds, Set<QuorumOrigin> pinOrigins) {
+    String network,
+    KeyLayout layout,
+    Set<String> restoreIds,
+    Set<QuorumOrigin> pinOrigins,
+    List<Route> floorRoutes) {
   private static final String SEPARATOR = "+";
   private static final String PIN_ORIGIN_PREFIX = "@";
+  private static final String FLOOR_ROUTE_PREFIX = "^";
   private static final Pattern NETWORK_PATTERN = Pattern.compile("([0-9a-f]{16})/([0-9]+)");
 
   /** Releases before 0.3.0 omit it. They could adopt a backup without a trace in the generation. */
   private static final String FORMAT_MARKER = "v3";
 
   private static final String PARTITIONED_MARKER = "partitioned";
+  private static final String MALFORMED_MESSAGE =
+      "the field \"network\" of the earlier export is malformed; make a full export";
   private static final BaseEncoding ENCODING = BaseEncoding.base64Url().omitPadding();
+
+  /** Creates the origin of an export whose shards have no floors. */
+  public ExportOrigin(
+      String network, KeyLayout layout, Set<String> restoreIds, Set<QuorumOrigin> pinOrigins) {
+    this(network, layout, restoreIds, pinOrigins, ImmutableList.of());
+  }
 
   /** Returns the {@link #network} of the exports that the holder of {@code invite} makes. */
   public static String formatNetwork(Invite invite) {
@@ -97,6 +115,23 @@ public record ExportOrigin(
     return generation;
   }
 
+  /**
+   * Returns the {@link #floorRoutes} in {@code text}, which any release may have encoded.
+   *
+   * @throws IllegalArgumentException if one is malformed
+   */
+  public static List<Route> parseFloorRoutes(String text) {
+    List<Route> routes = new ArrayList<>();
+    for (String part : Splitter.on(SEPARATOR).split(text)) {
+      if (part.startsWith(FLOOR_ROUTE_PREFIX)) {
+        Route route = parsePart(Route.parser(), part.substring(FLOOR_ROUTE_PREFIX.length()));
+        checkArgument(Shards.isValid(route.getShard()), MALFORMED_MESSAGE);
+        routes.add(route);
+      }
+    }
+    return routes;
+  }
+
   /** Returns whether {@code text} is from a release before 0.3.0, which exported no revocations. */
   public static boolean isFromEarlierRelease(String text) {
     return Splitter.on(SEPARATOR).splitToList(text).indexOf(FORMAT_MARKER) != 1;
@@ -116,16 +151,21 @@ public record ExportOrigin(
     ImmutableSet.Builder<QuorumOrigin> pinOrigins = ImmutableSet.builder();
     for (String part : Iterables.skip(parts, 2)) {
       if (part.startsWith(PIN_ORIGIN_PREFIX)) {
-        pinOrigins.add(parsePinOrigin(part.substring(PIN_ORIGIN_PREFIX.length())));
-      } else if (!part.equals(PARTITIONED_MARKER)) {
+        pinOrigins.add(
+            parsePart(QuorumOrigin.parser(), part.substring(PIN_ORIGIN_PREFIX.length())));
+      } else if (!part.equals(PARTITIONED_MARKER) && !part.startsWith(FLOOR_ROUTE_PREFIX)) {
         restoreIds.add(part);
       }
     }
     return new ExportOrigin(
-        parts.get(0), parseLayout(text), restoreIds.build(), pinOrigins.build());
+        parts.get(0),
+        parseLayout(text),
+        restoreIds.build(),
+        pinOrigins.build(),
+        parseFloorRoutes(text));
   }
 
-  /** Returns {@code network}, followed by each restore ID and each pin origin. */
+  /** Returns {@code network}, followed by the restore IDs, pin origins and floor routes. */
   public String encode() {
     List<String> parts = new ArrayList<>();
     parts.add(network);
@@ -136,16 +176,16 @@ public record ExportOrigin(
     parts.addAll(restoreIds);
     pinOrigins.forEach(
         origin -> parts.add(PIN_ORIGIN_PREFIX + ENCODING.encode(origin.toByteArray())));
+    floorRoutes.forEach(
+        route -> parts.add(FLOOR_ROUTE_PREFIX + ENCODING.encode(route.toByteArray())));
     return String.join(SEPARATOR, parts);
   }
 
-  private static QuorumOrigin parsePinOrigin(String text) {
+  private static <T> T parsePart(Parser<T> parser, String text) {
     try {
-      return QuorumOrigin.parseFrom(ENCODING.decode(text));
+      return parser.parseFrom(ENCODING.decode(text));
     } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
-      throw new IllegalArgumentException(
-          "the field \"network\" of the earlier export is malformed; make a full export",
-          exception);
+      throw new IllegalArgumentException(MALFORMED_MESSAGE, exception);
     }
   }
 }

@@ -21,6 +21,7 @@ import org.quorate.api.ExportSummary;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
@@ -29,6 +30,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.PinRequest;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteRequest;
 
 /**
@@ -52,6 +54,9 @@ public final class StoreExport {
      * options omit.
      */
     default void handleTombstones(List<Record> tombstones, List<ByteString> omittedKeys) {}
+
+    /** Precedes the completion with the shard and the floors of each route that has a floor. */
+    default void handleFloors(List<Route> floorRoutes) {}
 
     /** Every page has been consumed. Only a partial export has {@code missingShards}. */
     void handleCompletion(
@@ -236,6 +241,16 @@ public final class StoreExport {
         .build();
   }
 
+  private List<Route> listFloorRoutes() {
+    Set<Route> routes = new LinkedHashSet<>();
+    for (RangePin pin : rounds.get(0).getPins()) {
+      if (pin.getRoute().getVersionFloor() > 0) {
+        routes.add(VersionFloors.selectFloors(pin.getRoute()));
+      }
+    }
+    return ImmutableList.copyOf(routes);
+  }
+
   private void startScan() {
     List<RangePin> pins = rounds.get(0).getPins();
     int sliceCount = Integer.highestOneBit(Math.max(2 * MAX_PAGE_COUNT / pins.size(), 1));
@@ -263,6 +278,7 @@ public final class StoreExport {
     if (activeSliceCount == 0 && !failIfReplaced(rounds.get(0).getPins())) {
       long timestamp = rounds.get(0).getPins().get(0).getRequest().getTimestamp();
       Set<QuorumOrigin> pinOrigins = listPinOrigins();
+      listener.handleFloors(listFloorRoutes());
       close();
       listener.handleCompletion(
           timestamp,

@@ -1,10 +1,13 @@
 package org.quorate.protocol.transaction;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
+import java.util.List;
 import java.util.function.Consumer;
 import org.quorate.protocol.rpc.BootstrapResolver;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.ImportRequest;
+import org.quorate.protocol.wire.Route;
 
 /**
  * One operation that keeps the transactions whose effects an export holds from applying here too.
@@ -17,6 +20,7 @@ public final class ImportPreparation {
   private final Coordinator coordinator;
   private final long timeoutMillis;
   private final Consumer<ImportReadiness> callback;
+  private List<Route> floorRoutes = ImmutableList.of();
 
   /** Creates an operation that passes one result to {@code callback}. */
   public ImportPreparation(
@@ -37,6 +41,12 @@ public final class ImportPreparation {
    * to {@code exportTimestamp} expire too, because the clocks may have been set back since.
    */
   public void prepareOwnExport(long exportTimestamp) {
+    prepareOwnExport(exportTimestamp, ImmutableList.of());
+  }
+
+  /** Like the other overload, for exports that state the floors in {@code exportedRoutes}. */
+  public void prepareOwnExport(long exportTimestamp, List<Route> exportedRoutes) {
+    floorRoutes = exportedRoutes;
     markImport(ImportRequest.newBuilder().setExportMillis(exportTimestamp / 1_000 + 1));
   }
 
@@ -95,6 +105,7 @@ public final class ImportPreparation {
     new ImportRound(
             context,
             request,
+            floorRoutes,
             readiness -> {
               if (readiness.isReady()) {
                 onReady.run();

@@ -1,18 +1,21 @@
 package org.quorate.protocol.transaction;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.ImportReply;
 import org.quorate.protocol.wire.ImportRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Route;
 
 /** Repeats one {@link ImportRequest} until a quorum of every shard is ready. */
 final class ImportRound {
@@ -20,13 +23,19 @@ final class ImportRound {
 
   private final PeerContext context;
   private final ImportRequest request;
+  private final List<Route> floorRoutes;
   private final Consumer<ImportReadiness> callback;
   private final Map<Long, QuorumTally<ImportReply>> pendingShards = new HashMap<>();
   private Timer deadline = Timer.NONE;
 
-  ImportRound(PeerContext context, ImportRequest request, Consumer<ImportReadiness> callback) {
+  ImportRound(
+      PeerContext context,
+      ImportRequest request,
+      List<Route> floorRoutes,
+      Consumer<ImportReadiness> callback) {
     this.context = context;
     this.request = request;
+    this.floorRoutes = floorRoutes;
     this.callback = callback;
   }
 
@@ -67,7 +76,11 @@ final class ImportRound {
         .requester()
         .call(
             owner,
-            Message.newBuilder().setImportRequest(request.toBuilder().setShard(shard)),
+            Message.newBuilder()
+                .setImportRequest(
+                    request.toBuilder()
+                        .setShard(shard)
+                        .addAllExportedFloors(VersionFloors.listFloors(floorRoutes, shard))),
             timeoutMillis,
             reply -> {
               if (reply != null && reply.hasImportReply()) {

@@ -26,6 +26,7 @@ import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.RolePhase;
@@ -515,10 +516,12 @@ public final class HandoffPlanner {
         owners.size() != replica.getViews().size()
             || (!newOwners.isEmpty() && Iterables.all(describeOwners(), Candidate::isLive));
     Route.Builder route =
-        replica.getRoute().wire().toBuilder()
+        VersionFloors.addEarlierFloors(
+                replica.getRoute().wire(), replica.getHandoff().getRequestedFloors())
+            .toBuilder()
             .clearOwners()
             .setEpoch(replica.getId().getEpoch() + 1);
-    if (replica.isImportMarkRequested()) {
+    if (replica.getHandoff().getRequestedImportMillis() > replica.getImportWatermarkMillis()) {
       route.setImportWatermarkMillis(replica.getHandoff().getRequestedImportMillis());
     } else if (markCheck.isMarkAbsent()) {
       route.setImportWatermarkMillis(0);
