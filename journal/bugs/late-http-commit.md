@@ -22,6 +22,8 @@ An offset for each URL was rejected, because a load balancer hides several gatew
 Without `deadline_ms`, a gateway therefore only resolves an ID that is over 25 s old (`RequestWithoutDeadlineTest`, `GatewayFaultTest#delayedRequestWithoutDeadlineDoesNotCommit`).
 A program that keeps an unused ID for longer gets 409 `aborted`, and needs a new ID or a deadline. One whose UUID library has a clock that is over 25 s slow gets that for every ID.
 A required `deadline_ms` would have broken every such program.
+A reading then found that an ID of 24 s still got its whole `timeout_ms`. The age of 25 s is now the deadline of such a request, so it also ends the timeout
+(`GatewayFaultTest#ageOfIdShortensTimeoutOfRequestWithoutDeadline`). A longer timeout needs a `deadline_ms`.
 
 **Left.** `POST /v1/transactions` has no ID, and so no date. An ID from a UUID library with a fast clock also stays usable for longer, by that clock's error.
 The gateway sees the same bytes for a delayed `POST` and a new one, so it can only refuse all of them. That was built, as a required `deadline_ms`: the recorded requests of

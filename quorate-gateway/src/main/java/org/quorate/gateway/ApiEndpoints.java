@@ -218,15 +218,21 @@ final class ApiEndpoints {
     Long nowMillis = DeadlineClock.tryReadMillis(timedClient);
     QuorateClient remainingClient =
         client.withTimeout(Duration.ofMillis(Math.max(timeout.getRemainingMillis(), 1)));
-    if (nowMillis != null && deadlineMillis != null) {
-      remainingClient = applyDeadline(remainingClient, nowMillis, deadlineMillis);
-    } else if (nowMillis == null
-        || nowMillis - id.getCreationMillis() > MAX_UNDATED_REQUEST_AGE_MILLIS) {
-      // Without a deadline, only the ID's date bounds the time since the request was sent.
+    // Without a deadline, only the ID's date bounds the time since the request was sent.
+    long endMillis =
+        deadlineMillis != null
+            ? deadlineMillis
+            : id.getCreationMillis() + MAX_UNDATED_REQUEST_AGE_MILLIS;
+    if (nowMillis == null || (deadlineMillis == null && nowMillis >= endMillis)) {
       resolveRequest(exchange, remainingClient, id, request);
       return;
     }
-    commitRequest(exchange, remainingClient, id, request, new TimingRecorder());
+    commitRequest(
+        exchange,
+        applyDeadline(remainingClient, nowMillis, endMillis),
+        id,
+        request,
+        new TimingRecorder());
   }
 
   private void resolveRequest(

@@ -63,22 +63,50 @@ class GatewayFaultTest extends NetworkTest {
   void delayedRequestWithoutDeadlineDoesNotCommit() throws Exception {
     TransactionId id = network.operator.createPortableTransactionId();
 
-    sendDelayedRequest("PUT", "/v1/transactions/" + id);
+    sendDelayedRequest("PUT", "/v1/transactions/" + id, id.getCreationMillis() + 25_000);
 
     assertThat(readValue("a")).isNull();
     assertThat(network.operator.peekOutcome(id)).isEqualTo(Outcome.ABORTED);
   }
 
+  /** A request that arrives while its ID is recent, and then waits for the nodes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&function=true"})
+  void ageOfIdShortensTimeoutOfRequestWithoutDeadline(String query) throws Exception {
+    TransactionId id = network.operator.createPortableTransactionId();
+    // The gateway learns the network time and the routes.
+    HttpClient http = HttpClient.newHttpClient();
+    http.send(
+        HttpRequest.newBuilder(network.gateway.resolve("/v1/snapshot?key=a")).build(),
+        HttpResponse.BodyHandlers.discarding());
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                network.gateway.resolve("/v1/transactions/" + id + "?timeout_ms=60000" + query))
+            .header("Content-Type", "application/json")
+            .PUT(HttpRequest.BodyPublishers.ofString("{\"put\":{\"a\":\"1\"}}"))
+            .build();
+    sleepUntil(id.getCreationMillis() + 24_000);
+    network.relay.setBlocked(true);
+    CompletableFuture<HttpResponse<String>> response =
+        http.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+
+    sleepUntil(id.getCreationMillis() + 28_000);
+    network.relay.setBlocked(false);
+
+    assertThat(response.get().statusCode()).as(response.get().body()).isIn(409, 503, 504);
+    assertThat(network.operator.resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
+  }
+
   @Test
   @ExpectedToFail(value = "late-http-commit", withExceptions = KnownBugError.class)
   void delayedRequestWithoutIdDoesNotCommit() throws Exception {
-    sendDelayedRequest("POST", "/v1/transactions");
+    sendDelayedRequest("POST", "/v1/transactions", System.currentTimeMillis() + 30_000);
 
     KnownBugError.throwIf(readValue("a") != null);
   }
 
-  /** The proxy disconnects at once, and forwards the request after the 30 s of promise 4. */
-  private void sendDelayedRequest(String method, String path) throws Exception {
+  /** The proxy disconnects at once, and forwards the request after {@code forwardMillis}. */
+  private void sendDelayedRequest(String method, String path, long forwardMillis) throws Exception {
     CompletableFuture<ProxyCall> delayed = new CompletableFuture<>();
     URI proxy = network.startProxy(delayed::complete);
     HttpRequest request =
@@ -89,9 +117,13 @@ class GatewayFaultTest extends NetworkTest {
     var unused =
         HttpClient.newHttpClient().sendAsync(request, HttpResponse.BodyHandlers.discarding());
     ProxyCall call = delayed.get();
-    Thread.sleep(30_000);
+    sleepUntil(forwardMillis);
 
     call.fetchResponse().body().close();
+  }
+
+  private static void sleepUntil(long wallClockMillis) throws InterruptedException {
+    Thread.sleep(Math.max(wallClockMillis - System.currentTimeMillis(), 0) + 1);
   }
 
   @Test
