@@ -74,7 +74,8 @@ abstract class CommitCommand extends RecordCommand {
       reportUnknownOutcome(id);
     } else if (result instanceof TransactionResult.Expired) {
       printError(
-          "the ID is older than the retention period, or this network has imported an export and"
+          "the ID is older than the retention period, or its receipt identifies no request, or"
+              + " this network has imported an export and"
               + " the ID was not created with its invite since; an earlier call may have committed,"
               + " so read the records, and get a valid ID from 'quorate new-id --invite FILE'");
     }

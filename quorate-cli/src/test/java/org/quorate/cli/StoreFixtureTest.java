@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.quorate.cli.CommandResult.runCommand;
@@ -13,7 +12,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +24,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.CredentialException;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.Invite;
@@ -41,7 +38,6 @@ import org.quorate.client.QuorateClient;
 import org.quorate.client.UnfinishedTransaction;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.cluster.ClusterLayout;
 
 /**
@@ -126,7 +122,10 @@ class StoreFixtureTest {
     for (String name : List.of("checkpointed", "logged", "unapplied")) {
       TransactionId id = readId(name);
       if (fixture.endsWith("0.1.0")) {
-        assertThat(client.commit(id, request).isCommitted()).as(name).isTrue();
+        assertThat(client.commit(id, request))
+            .as(name)
+            .isEqualTo(new TransactionResult.Expired(id));
+        assertThat(client.resolveOutcome(id)).as(name).isEqualTo(Outcome.COMMITTED);
       } else {
         assertThatThrownBy(() -> client.commit(id, request))
             .as(name)
@@ -141,18 +140,17 @@ class StoreFixtureTest {
   }
 
   @Test
-  @ExpectedToFail(value = "reused-id-reported-committed", withExceptions = KnownBugError.class)
-  void rejectsOtherRequestUnderIdWhoseReceiptHasNoFingerprint() throws IOException {
+  void expiresRequestUnderIdWhoseReceiptHasNoFingerprint() throws IOException {
     assumeTrue(fixture.endsWith("0.1.0"));
     TransactionId id = readId("logged");
     TransactionRequest request = TransactionRequest.newBuilder().put("other", "1").build();
 
-    List<TransactionResult> results = new ArrayList<>();
-    Throwable rejection = catchThrowable(() -> results.add(client.commit(id, request)));
+    assertThat(client.commit(id, request)).isEqualTo(new TransactionResult.Expired(id));
+    assertThat(client.runTransaction(id, transaction -> transaction.put("other", "1")))
+        .isEqualTo(new TransactionResult.Expired(id));
 
     assertThat(client.getRecord("other").isPresent()).isFalse();
-    KnownBugError.throwIf(results.stream().anyMatch(TransactionResult::isCommitted));
-    assertThat(rejection).isInstanceOf(TransactionIdReusedException.class);
+    assertThat(client.resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
   }
 
   @Test

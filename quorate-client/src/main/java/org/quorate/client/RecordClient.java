@@ -46,7 +46,8 @@ import org.quorate.api.VersionedValue;
  *   <li>{@link TransactionResult.Unknown}: the timeout expired or the client was closed first.
  *       Retry with the <em>same</em> ID, or call {@link #resolveOutcome}.
  *   <li>{@link TransactionResult.Expired}: the ID is older than the network's retention period, or
- *       has no outcome here and may have committed before an adoption or an import.
+ *       has no outcome here and may have committed before an adoption or an import. Or it has
+ *       committed, and its receipt does not tell whether that was this request.
  * </ul>
  *
  * <p>With a member's invite, a transaction beyond its rights is refused as {@code FORBIDDEN}. Any

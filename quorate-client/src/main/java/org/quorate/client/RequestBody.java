@@ -19,6 +19,7 @@ final class RequestBody implements TransactionBody {
   private boolean isResolution;
   private boolean isIdReused;
   private boolean isOwnCommit;
+  private boolean hasUnknownFingerprint;
   private @Nullable String staleKey;
 
   /**
@@ -87,15 +88,22 @@ final class RequestBody implements TransactionBody {
   @Override
   public void observeEarlierCommit(long fingerprint) {
     isOwnCommit = RequestFingerprint.hasCallTag(fingerprint, callTag);
+    hasUnknownFingerprint = !RequestFingerprint.isKnown(fingerprint);
     isIdReused =
         (!isFromFunction || RequestFingerprint.isFixedRequest(fingerprint))
             && (request == null || !RequestFingerprint.matchesRequest(fingerprint, request));
   }
 
-  /** Returns {@code result}, or throws if it is the commit of a different request. */
+  /**
+   * Returns {@code result}, or throws if it is the commit of a different request. The commit of an
+   * unknown request is expired.
+   */
   TransactionResult checkResult(TransactionResult result) {
     if (isIdReused) {
       throw new TransactionIdReusedException(result.id());
+    }
+    if (hasUnknownFingerprint && request != null) {
+      return new TransactionResult.Expired(result.id());
     }
     return isOwnCommit && result.isCommitted()
         ? new TransactionResult.Committed(result.id())

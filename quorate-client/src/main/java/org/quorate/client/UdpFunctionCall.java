@@ -38,7 +38,7 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
   private @Nullable TransactionRequest latestRequest;
 
   /** Set on the loop, before the result, if another call has committed the ID. */
-  private volatile long earlierFingerprint;
+  private volatile @Nullable Long earlierFingerprint;
 
   /** The execution that the function has run last. Its flag changes on the loop. */
   private @Nullable Execution latestExecution;
@@ -133,13 +133,20 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
   @Override
   public TransactionResult getResult() {
     TransactionResult result = ClientConnection.waitForResult(pendingResult);
+    Long fingerprint = earlierFingerprint;
+    if (fingerprint == null) {
+      return result;
+    }
+    if (!RequestFingerprint.isKnown(fingerprint)) {
+      return new TransactionResult.Expired(result.id());
+    }
     // A function may compute other writes in each call, so only a fixed request can be compared.
-    if (RequestFingerprint.isFixedRequest(earlierFingerprint)
+    if (RequestFingerprint.isFixedRequest(fingerprint)
         && (latestRequest == null
-            || !RequestFingerprint.matchesRequest(earlierFingerprint, latestRequest))) {
+            || !RequestFingerprint.matchesRequest(fingerprint, latestRequest))) {
       throw new TransactionIdReusedException(result.id());
     }
-    return result.isCommitted() && RequestFingerprint.hasCallTag(earlierFingerprint, callTag)
+    return result.isCommitted() && RequestFingerprint.hasCallTag(fingerprint, callTag)
         ? new TransactionResult.Committed(result.id())
         : result;
   }

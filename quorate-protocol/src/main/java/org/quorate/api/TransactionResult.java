@@ -62,7 +62,8 @@ public sealed interface TransactionResult {
 
   /**
    * This network cannot tell the outcome, and never commits the ID: it is older than the retention
-   * period, or may belong to the network whose export was imported here.
+   * period, or may belong to the network whose export was imported here. A request also gets this
+   * if its ID has committed and the receipt identifies no request, as in release 0.1.0.
    */
   record Expired(TransactionId id) implements TransactionResult {}
 }

@@ -16,7 +16,7 @@ public final class RequestFingerprint {
   /** A tag takes the bits of CALL_MASK above FUNCTION_BIT. */
   public static final int MAX_CALL_TAG = 0x7f_ffff;
 
-  /** The fingerprint in a receipt of release 0.1.0. */
+  /** The fingerprint in a receipt of release 0.1.0, or in one that a revival has inferred. */
   private static final long UNKNOWN = 0;
 
   /** The low bits, which in a delegated or tagged receipt identify the call and not the request. */
@@ -27,9 +27,14 @@ public final class RequestFingerprint {
 
   private RequestFingerprint() {}
 
+  /** Returns false if a receipt with {@code fingerprint} may be of any request. */
+  public static boolean isKnown(long fingerprint) {
+    return fingerprint != UNKNOWN;
+  }
+
   /** Returns whether a receipt with {@code fingerprint} is known to be of no function. */
   public static boolean isFixedRequest(long fingerprint) {
-    return fingerprint != UNKNOWN && (fingerprint & FUNCTION_BIT) == 0;
+    return isKnown(fingerprint) && (fingerprint & FUNCTION_BIT) == 0;
   }
 
   /** Returns whether a receipt with {@code fingerprint} is of the call with {@code callTag}. */
