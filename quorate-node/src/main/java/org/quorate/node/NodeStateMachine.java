@@ -92,7 +92,8 @@ public final class NodeStateMachine implements MessageHandler {
     NetworkClock clock = new NetworkClock(environment.scheduler());
     revocations = new RevocationTable(storage, settings.revocationVerifier());
     RevocationCatchUp catchUp =
-        new RevocationCatchUp(environment.scheduler(), revocations, this::isMajority);
+        new RevocationCatchUp(
+            environment.scheduler(), revocations, this::isMajority, this::isWholeNetwork);
     credentialGate =
         new CredentialGate(environment, clock, this::hasTimeAgreement, revocations, catchUp);
     addresses = new AddressBook(credentialGate, settings.self());
@@ -449,6 +450,10 @@ public final class NodeStateMachine implements MessageHandler {
 
   private boolean isMajority(int machineCount) {
     return dht.isMajority(machineCount);
+  }
+
+  private boolean isWholeNetwork(int machineCount) {
+    return dht.isWholeNetwork(machineCount);
   }
 
   private boolean ownsPosition(long position) {

@@ -68,6 +68,16 @@ final class ClockSampler {
                 hasMajorityOf.test(route.owners().size()) && showsNodeCount(route, hasMajorityOf));
   }
 
+  /**
+   * Returns whether neither the table nor a route shows more than {@code machineCount} machines. A
+   * full configuration fits a network of any size.
+   */
+  boolean isWholeNetwork(int machineCount) {
+    return machineCount < Shards.OWNER_COUNT
+        && table.countOtherMachines() < machineCount
+        && Iterables.all(routes.getRoutes(), route -> route.owners().size() <= machineCount);
+  }
+
   /** The route of a shard that has split is stale, and a sole owner may be a second machine. */
   private boolean showsNodeCount(ShardRoute route, IntPredicate hasMajorityOf) {
     return route.equals(routes.findRoute(Shards.getStart(route.getShard())))

@@ -254,6 +254,11 @@ public final class Dht implements PeerDirectory {
     return clockSampler.hasMajority(total -> machineCount >= Shards.getQuorumSize(total));
   }
 
+  /** Returns whether the network may have only {@code machineCount} machines, with this node's. */
+  public boolean isWholeNetwork(int machineCount) {
+    return clockSampler.isWholeNetwork(machineCount);
+  }
+
   /** Makes replies carry the two local values, and passes those of peers to {@code listener}. */
   public void exchangeRevocationDigests(
       LongSupplier localDigest, BooleanSupplier isLocalComplete, DigestListener listener) {

@@ -15,8 +15,9 @@ import org.quorate.protocol.runtime.Scheduler;
  * Tracks whether this node has merged the revocations of a majority of the machines since it was
  * last offline. A machine counts once it has reported the local digest, or after a pull from it.
  *
- * <p>Of 7 or more machines, that majority may have been offline together. One of them must
- * therefore have caught up itself, unless no such machine answers, as after a restart of all nodes.
+ * <p>That majority is of one shard's owners, and may have been offline together. If this node knows
+ * of further machines, one of the merged must therefore have caught up itself, unless no such
+ * machine answers, as after a restart of all nodes.
  */
 public final class RevocationCatchUp {
   /** This long with no reply is several missed exchanges, and less than the bound on gossip. */
@@ -31,6 +32,7 @@ public final class RevocationCatchUp {
   private final Scheduler scheduler;
   private final RevocationTable table;
   private final IntPredicate isMajority;
+  private final IntPredicate isWholeNetwork;
   private final Set<Long> mergedMachineIds = new HashSet<>();
   private final Map<Long, Source> sourcesByMachine = new BoundedMap<>(Shards.OWNER_COUNT);
   private long replyMillis;
@@ -39,11 +41,16 @@ public final class RevocationCatchUp {
   private boolean hasMergedCaughtUpMachine;
   private boolean isComplete;
 
-  /** {@code isMajority} takes a number of machines that includes this node's. */
-  public RevocationCatchUp(Scheduler scheduler, RevocationTable table, IntPredicate isMajority) {
+  /** Both predicates take a number of machines that includes this node's. */
+  public RevocationCatchUp(
+      Scheduler scheduler,
+      RevocationTable table,
+      IntPredicate isMajority,
+      IntPredicate isWholeNetwork) {
     this.scheduler = scheduler;
     this.table = table;
     this.isMajority = isMajority;
+    this.isWholeNetwork = isWholeNetwork;
   }
 
   /** Returns whether this node may serve members. */
@@ -65,11 +72,10 @@ public final class RevocationCatchUp {
   }
 
   private boolean needsCaughtUpMachine() {
-    boolean isSmallNetwork = isMajority.test(Shards.getQuorumSize(Shards.OWNER_COUNT) - 1);
     return !hasMergedCaughtUpMachine
-        && !isSmallNetwork
-        && (scheduler.getMonotonicMillis() - waitStartMillis < CAUGHT_UP_WAIT_MILLIS
-            || Iterables.any(sourcesByMachine.values(), Source::hasCaughtUp));
+        && (Iterables.any(sourcesByMachine.values(), Source::hasCaughtUp)
+            || (scheduler.getMonotonicMillis() - waitStartMillis < CAUGHT_UP_WAIT_MILLIS
+                && !isWholeNetwork.test(mergedMachineIds.size() + 1)));
   }
 
   /** Records the digest in a reply from another machine. */

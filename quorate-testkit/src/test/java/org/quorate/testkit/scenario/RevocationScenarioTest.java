@@ -156,9 +156,6 @@ class RevocationScenarioTest extends Scenario {
 
   /** Two of four machines confirm the revocation, and the other two catch up from each other. */
   @Test
-  @ExpectedToFail(
-      value = "returning-half-serves-revoked-member",
-      withExceptions = KnownBugError.class)
   void returningHalfOfSmallNetworkServesNoRevokedMember() {
     startCluster(4);
     List<SimulatedNode> returning = List.of(nodeB, nodeC);
@@ -176,9 +173,31 @@ class RevocationScenarioTest extends Scenario {
       cluster.runFor(Duration.ofMillis(500));
     }
 
-    KnownBugError.throwIf(
-        replies.stream().anyMatch(envelope -> envelope.message().hasRouteUpdate()));
     assertThat(replies).isEmpty();
+  }
+
+  /** Each returning owner was cut off from every other node, and all links heal at once. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8})
+  void healedOwnersServeNoRevokedMember(int nodeCount) {
+    startCluster(nodeCount);
+    List<SimulatedNode> owners = cluster.getOwners(KEY);
+    List<SimulatedNode> returning = List.copyOf(owners.subList(0, owners.size() / 2 + 1));
+    returning.forEach(node -> cluster.isolatePeers(List.of(node)));
+    revokeSubjects(owners.get(owners.size() - 1), List.of("ada"));
+    runSeconds(REVOCATION_BOUND_SECONDS + 5);
+    SimulatedClient member = cluster.addClient(createMember("ada", ISSUED_MILLIS));
+
+    removeNetworkFaults();
+    List<Envelope> replies = watchMessages(Messages.matchRecipients(member));
+    for (int index = 0; index < 10 * REVOCATION_BOUND_SECONDS; index++) {
+      sendRouteRequests(member, returning);
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(replies).isNotEmpty();
+    assertThat(replies.stream().filter(envelope -> envelope.message().hasRouteUpdate()).count())
+        .isZero();
   }
 
   @Test
