@@ -38,7 +38,9 @@ ahead of network time cannot commit with the default timeout.
 
 **Clocks of most nodes that were ahead.** A revival now expires the IDs up to its owner's [horizon](../../docs/protocol/retention.md#clocks), the most advanced network time that any running node knows of
 (`RevivedOutcomeScenarioTest#expiresLostIdThatFastClocksHaveDated`). The ID floor then dates new IDs after it. The cost is that a library's UUIDs in that shard are expired until the calendar has caught up.
-It counts only if it is over a minute ahead: a restart raises it by 10 s, and the first version therefore expired a running client's next ID after every restore.
+A restart raises the horizon by 10 s, so the first version expired a running client's next ID after every restore. The second ignored a lead below a minute, which a reading found.
+The survivors now repeat their loss check until a horizon that is at most 45 s ahead has passed (`expiresLostIdThatSlightlyFastClocksHaveDated`). A revival takes up to that much longer, or 10 s after a restart.
+A wait after the fences was built first: a chain that the operator had omitted resumed during it (`RepeatedRevivalScenarioTest`).
 A backup from before the clocks went wrong has no such evidence.
 
 **Left open.** Only a revival loses outcomes within a generation. In one run the ID has committed and its receipt was lost; in the other it is unused, and a client
@@ -50,4 +52,4 @@ file lacks its last line, or if a Java caller passes no `ExportSummary`.
 `importExpiresIdThatFastNodesDatedBeforeExport`, and `ImportExportTest#expiresIdsUpToTimestampOfOwnExport`. The open case is
 `TransactionIdScenarioTest#importExpiresOwnOlderIdThatIsDatedAfterIt`.
 
-**Open conditions.** A revival loses the outcome of a transaction ID that is dated after the revival. An earlier release has committed such IDs, fast clocks of most nodes date them if every survivor is from an earlier backup or the error is below a minute, and any recent ID is one if the clocks of both the new owner and the operator are slow. A retry then applies a second time, even after an import, if the import and its export precede the ID's date.
+**Open conditions.** A revival loses the outcome of a transaction ID that is dated after the revival. An earlier release has committed such IDs, fast clocks of most nodes date them if every survivor is from an earlier backup, and any recent ID is one if the clocks of both the new owner and the operator are slow. A retry then applies a second time, even after an import, if the import and its export precede the ID's date.

@@ -21,6 +21,7 @@ import org.quorate.node.sync.CopyManager;
 import org.quorate.node.sync.RecoveryPull;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Epochs;
+import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.VersionFloors;
@@ -48,14 +49,16 @@ public final class RevivalService {
 
   /**
    * With correct clocks, a member's lead and the read marks of a restart raise the horizon by 40 s.
+   * A revival waits for such a lead, within the operator's stall timeout of 60 s.
    */
-  private static final long MAX_NORMAL_HORIZON_LEAD_MILLIS = 60_000;
+  private static final long MAX_NORMAL_HORIZON_LEAD_MILLIS = 45_000;
 
   private final ShardContext context;
   private final ReplicaTable replicas;
   private final CopyManager copies;
   private final RevivalCompletion completion;
   private final Map<Route, Result> mergeResults = new BoundedMap<>(MAX_MERGE_COUNT);
+  private final Map<Route, Long> horizonMillisByRoute = new BoundedMap<>(MAX_MERGE_COUNT);
   private final Map<ReviveRequest, LossCheck> lossChecks = new BoundedMap<>(MAX_MERGE_COUNT);
 
   public RevivalService(ShardContext context, CopyManager copies) {
@@ -88,7 +91,7 @@ public final class RevivalService {
     ReviveReply.Builder answer = ReviveReply.newBuilder();
     Result result =
         switch (request.getStep()) {
-          case CHECK -> pollLossCheck(request);
+          case CHECK -> pollFirstCheck(request);
           case FENCE ->
               isDivergedPeer(request) ? stopForks(request.getLostRoute()) : fenceReplicas(request);
           case VERIFY -> pollVerification(request);
@@ -154,6 +157,22 @@ public final class RevivalService {
       replica.getHandoff().requestImportWatermark(watermarkMillis);
     }
     return replica.getImportWatermarkMillis() >= watermarkMillis ? Result.DONE : Result.PENDING;
+  }
+
+  /**
+   * Repeats the loss check until new IDs are dated after the horizon of its start, so that the
+   * revival expires every ID that fast clocks have dated. A larger lead goes into its time.
+   */
+  private Result pollFirstCheck(ReviveRequest request) {
+    NetworkClock clock = context.peer().clock();
+    long leadMillis =
+        horizonMillisByRoute.computeIfAbsent(
+                request.getConfiguration().getRoute(), unused -> clock.getHorizonMillis())
+            - clock.getIdMillis();
+    Result result = pollLossCheck(request);
+    return result == Result.DONE && leadMillis > 0 && leadMillis <= MAX_NORMAL_HORIZON_LEAD_MILLIS
+        ? Result.PENDING
+        : result;
   }
 
   private Result pollLossCheck(ReviveRequest request) {

@@ -177,6 +177,32 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
     assertCommitted(startCommit(createDecrement()));
   }
 
+  /** The clocks were 40 s ahead at the commit, and the revival starts before the ID's date. */
+  @Test
+  void expiresLostIdThatSlightlyFastClocksHaveDated() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofSeconds(40)));
+    runSeconds(120);
+    client = addClient();
+    id = client.createPortableTransactionId();
+    cluster.isolatePeers(List.of(nodeC));
+    assertCommitted(startCommit(client, id, createDecrement()));
+    client.crash();
+    nodeA.crash();
+    nodeB.crash();
+    runSeconds(1);
+    removeNetworkFaults();
+    nodeC.setClockOffset(Duration.ZERO);
+    cluster.setBootstrapNodes(List.of(nodeC));
+    runSeconds(5);
+
+    recoverShards();
+
+    assertThat(startCommit(addClient(), id, createDecrement()).awaitResult())
+        .isInstanceOf(TransactionResult.Expired.class);
+    assertCommitted(startCommit(createDecrement()));
+  }
+
   /** The fingerprint lets a client reject another request under the ID. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
