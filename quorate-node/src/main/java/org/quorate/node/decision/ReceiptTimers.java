@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.TransactionId;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
@@ -15,6 +16,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.IdRenewal;
+import org.quorate.protocol.transaction.UnfinishedAborts;
 import org.quorate.protocol.transaction.commit.ReceiptAbort;
 import org.quorate.protocol.transaction.read.CommittedRead;
 
@@ -52,6 +54,7 @@ final class ReceiptTimers {
 
   private final OwnerContext context;
   private final JobWindow resolvers;
+  private final UnfinishedAborts formerOwnerAborts;
   private final Map<ByteString, Timer> timersByReceiptKey = new HashMap<>();
 
   /** For each key of timersByReceiptKey, the monotonic time at which its ID went quiet. */
@@ -63,6 +66,7 @@ final class ReceiptTimers {
   ReceiptTimers(OwnerContext context) {
     this.context = context;
     this.resolvers = new JobWindow(context.peer(), MAX_RESOLVER_COUNT, RESOLVER_SLICE_MILLIS);
+    this.formerOwnerAborts = new UnfinishedAborts(context.peer());
     context.replicas().addListener(this::startTimersAfterResumption);
   }
 
@@ -209,7 +213,7 @@ final class ReceiptTimers {
   /** The receipt normally arrives with the outcome; this covers its loss. */
   private void fetchReceipt(ByteString receiptKey) {
     if (findResponsibleReplica(context.rows().getRow(receiptKey)) == null) {
-      cancelTimer(receiptKey);
+      endTimer(receiptKey);
       return;
     }
     CommittedRead.fetchRecord(
@@ -228,13 +232,27 @@ final class ReceiptTimers {
     LiveRow row = context.rows().getRow(receiptKey);
     Replica replica = findResponsibleReplica(row);
     if (replica == null) {
-      cancelTimer(receiptKey);
+      endTimer(receiptKey);
     } else if (isBlocked(replica, row)) {
       replaceTimer(
           receiptKey, context.peer().schedule(POLL_MILLIS, () -> waitUntilUnblocked(receiptKey)));
     } else {
       scheduleAbort(replica, receiptKey, 0);
     }
+  }
+
+  /**
+   * A handoff merges only a majority, so the successors may not know the ID. A node that has lost
+   * its replica therefore aborts the ID itself, after the last rank of the successors.
+   */
+  private void endTimer(ByteString receiptKey) {
+    if (timersByReceiptKey.containsKey(receiptKey)
+        && context.replicas().findLatestReplica(context.rows().getPosition(receiptKey)) == null) {
+      formerOwnerAborts.addId(
+          TransactionId.fromByteArray(Keys.getTransactionId(receiptKey).toByteArray()),
+          Shards.OWNER_COUNT * RANK_DELAY_MILLIS);
+    }
+    cancelTimer(receiptKey);
   }
 
   /** Returns the replica that still has to write the receipt of {@code row}, or null. */

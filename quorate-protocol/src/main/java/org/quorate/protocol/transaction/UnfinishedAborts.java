@@ -19,10 +19,11 @@ import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.commit.ReceiptAbort;
 
 /**
- * Aborts the IDs whose calls have timed out before they could store a refusal. No owner may know
- * such an ID, so nobody else would give it an outcome (promise 4).
+ * Aborts the IDs whose calls have timed out before they could store a refusal, or that a replaced
+ * owner had open. No owner may know such an ID, so nobody else would give it an outcome (promise
+ * 4).
  */
-final class UnfinishedAborts {
+public final class UnfinishedAborts {
   /** Owners that know the ID abort it after 15 s, and a retry can commit it until then. */
   private static final long DELAY_MILLIS = 20_000;
 
@@ -60,6 +61,11 @@ final class UnfinishedAborts {
   private final Multiset<Long> runningShards = HashMultiset.create();
   private final OriginCheck originCheck;
 
+  /** Creates the aborts of IDs that an owner has admitted, whose origin needs no check. */
+  public UnfinishedAborts(PeerContext context) {
+    this(context, (id, timeoutMillis, callback, onPermitted) -> onPermitted.accept(timeoutMillis));
+  }
+
   UnfinishedAborts(PeerContext context, OriginCheck originCheck) {
     this.originCheck = originCheck;
     this.context = context;
@@ -69,7 +75,8 @@ final class UnfinishedAborts {
     addId(id, DELAY_MILLIS);
   }
 
-  void addId(TransactionId id, long delayMillis) {
+  /** Aborts {@code id} after {@code delayMillis}, unless it has a receipt or a running call. */
+  public void addId(TransactionId id, long delayMillis) {
     if (abortsById.size() < MAX_ID_COUNT) {
       scheduleAbort(id, delayMillis);
     }

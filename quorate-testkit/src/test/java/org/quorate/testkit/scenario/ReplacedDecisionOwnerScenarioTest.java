@@ -4,20 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.wire.DelegationNotice;
 import org.quorate.protocol.wire.Message;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 
 /** The only decision owner that has heard of a member's ID is replaced while it runs. */
 class ReplacedDecisionOwnerScenarioTest extends MemberScenario {
   @Test
-  @ExpectedToFail(value = "replaced-owner-forgets-member-id", withExceptions = KnownBugError.class)
   void settlesMemberIdThatOnlyReplacedOwnerHasSeen() {
     startLendingCluster(4);
     SimulatedClient member = addMember("ada");
@@ -48,7 +45,6 @@ class ReplacedDecisionOwnerScenarioTest extends MemberScenario {
     Outcome outcome = addClient().startPeekOutcome(id).awaitResult();
 
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
-    KnownBugError.throwIf(outcome == Outcome.UNKNOWN);
     assertThat(outcome).isEqualTo(Outcome.ABORTED);
   }
 }
