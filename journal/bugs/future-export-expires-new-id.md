@@ -12,7 +12,7 @@ dates its IDs without one.
 **Fix.** The owners cannot tell such an ID from those that the export may include, but its client knows that no other call has used it. While an import's watermark is ahead of network time,
 that first call is refused as `UNAVAILABLE`, and a retry with a new ID commits.
 
-**Open in part.** A delegate does not know whether its member has used the ID, so a delegated call is still expired. Left to try: the delegate reports that it has locked nothing.
+A delegate does not know whether its member has used the ID. It reports with `is_below_future_watermark` that its expired step never commits, and the member decides likewise.
 
 | Option | Result |
 |---|---|
@@ -20,6 +20,4 @@ that first call is refused as `UNAVAILABLE`, and a retry with a new ID commits.
 | Refuse an expired first call of a bound ID as `ABORTED`, except at a delegate | Tried. The retry committed for an administrator and both kinds of member, but the first call still failed. It also changed the documented result for IDs from before an import or the retention period, which four scenario tests check. The fix limits it to a future watermark. |
 | Let the first call of a bound ID lock below the watermark | Not built. Another client could be told that the ID is expired before that call commits, as in [expired-id-commits](expired-id-commits.md). |
 
-**Test.** `ImportExpiryScenarioTest#firstCallOfIdleClientIsNotExpiredAfterImportOfFutureExport`. Its delegated form is an expected failure.
-
-**Open conditions.** An export whose timestamp is ahead of the clocks is imported. The next delegated call of a client that has kept running is reported as expired.
+**Test.** `ImportExpiryScenarioTest#firstCallOfIdleClientIsNotExpiredAfterImportOfFutureExport`. `portableIdOfMemberStaysExpiredAfterPartialImportOfFutureExport` shows that a used ID stays expired.

@@ -83,6 +83,7 @@ public final class DelegatedCall implements TransactionBody {
 
   private boolean isReading;
   private boolean hasValidatedReads;
+  private boolean isBelowFutureWatermark;
 
   /** Ends the call after the member's silence, or after a read that exceeds the quota. */
   private Timer endTimer = Timer.NONE;
@@ -311,6 +312,7 @@ public final class DelegatedCall implements TransactionBody {
         isAborted && (step.getKind() != Kind.DECLINE || phase != Phase.SUBMITTED)
             ? DelegationReply.newBuilder()
             : DelegationCodec.encodeResult(step.explainResult(result), limit);
+    reply.setIsBelowFutureWatermark(isBelowFutureWatermark);
     boolean hasComparedReads = phase == Phase.SUBMITTED && hasAllRecords();
     phase = Phase.ANSWERED;
     listener.handleReply(reply.setHasValidatedReads(hasComparedReads && hasValidatedReads));
@@ -349,6 +351,11 @@ public final class DelegatedCall implements TransactionBody {
   @Override
   public void observeReadOrder(boolean isValidated) {
     hasValidatedReads = isValidated;
+  }
+
+  @Override
+  public void observeFutureWatermark() {
+    isBelowFutureWatermark = true;
   }
 
   @Override

@@ -73,6 +73,7 @@ final class Delegation {
   private int executionNumber;
   private int unansweredCount;
   private boolean hasValidatedReads;
+  private boolean isBelowFutureWatermark;
   private boolean hasSentStep;
   private boolean hasReplacedUnavailableDelegate;
 
@@ -120,6 +121,11 @@ final class Delegation {
   /** Returns whether the reply to the latest step has found the reads to agree with real time. */
   boolean hasValidatedReads() {
     return hasValidatedReads;
+  }
+
+  /** Returns {@code DelegationReply.is_below_future_watermark} of the latest reply to a step. */
+  boolean isBelowFutureWatermark() {
+    return isBelowFutureWatermark;
   }
 
   // Steps. Each replaces the previous one.
@@ -352,6 +358,7 @@ final class Delegation {
       return;
     }
     hasValidatedReads = reply.getHasValidatedReads();
+    isBelowFutureWatermark = reply.getIsBelowFutureWatermark();
     TransactionResult result = DelegationCodec.decodeResult(id, reply);
     if (reply.getState() == State.READ || reply.getState() == State.TOO_LARGE) {
       cancelStep();

@@ -53,6 +53,12 @@ public interface TransactionBody {
    */
   default void observeReadOrder(boolean isValidated) {}
 
+  /**
+   * Reports to a delegate, before an expired result, that its call never commits, because the
+   * watermark of an import is ahead of network time.
+   */
+  default void observeFutureWatermark() {}
+
   /** Reports, before the result, the timestamp at which the ID has committed, if it is known. */
   default void observeCommitTimestamp(long timestamp) {}
 

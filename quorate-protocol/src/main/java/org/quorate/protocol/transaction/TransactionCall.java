@@ -303,6 +303,8 @@ final class TransactionCall implements Attempt.Listener {
             || refused.reason() == RefusalReason.FORBIDDEN)) {
       // A delegate compares all reads only before it reports a guard.
       refuseAfterValidation(refused, ImmutableSet.of(), /* isDeclined= */ false);
+    } else if (isNewIdBelowFutureWatermark() && delegation.isBelowFutureWatermark()) {
+      refuseBelowFutureWatermark();
     } else {
       refuseCall(result);
     }
@@ -357,10 +359,7 @@ final class TransactionCall implements Attempt.Listener {
     } else if (failure.kind() != Kind.EXPIRED) {
       retryAfterFailure(failure);
     } else if (state != CallState.ABORTING && isNewIdBelowFutureWatermark()) {
-      context.resolver().invalidateClock();
-      refuseCall(
-          RefusalReason.UNAVAILABLE,
-          "the import of an export that is dated ahead has made the ID too old; retry with a new ID");
+      refuseBelowFutureWatermark();
     } else if (state != CallState.ABORTING) {
       // The vote may be from a record's owner, which does not know whether the ID has committed.
       refuseCall(new TransactionResult.Expired(id));
@@ -390,15 +389,29 @@ final class TransactionCall implements Attempt.Listener {
 
   /**
    * Returns whether no other call has used the ID, so that it has not committed, and an import has
-   * expired IDs that this client would still create. A delegate's ID stands for its member's.
+   * expired IDs that this client would still create.
    */
   private boolean isNewIdBelowFutureWatermark() {
     return isOnlyUse
         && !delegation.hasUnansweredRequest()
-        && body.getMemberTransactionId().isEmpty()
-        && Iterables.any(
-            context.routes().getRoutes(),
-            route -> route.wire().getImportWatermarkMillis() > context.clock().getMillis());
+        && (delegation.isBelowFutureWatermark()
+            || Iterables.any(
+                context.routes().getRoutes(),
+                route -> route.wire().getImportWatermarkMillis() > context.clock().getMillis()));
+  }
+
+  private void refuseBelowFutureWatermark() {
+    if (body.getMemberTransactionId().isEmpty()) {
+      context.resolver().invalidateClock();
+      refuseCall(
+          RefusalReason.UNAVAILABLE,
+          "the import of an export that is dated ahead has made the ID too old; retry with a new ID");
+    } else {
+      // Only the member knows whether another call has used its ID.
+      body.observeFutureWatermark();
+      TransactionResult expired = new TransactionResult.Expired(id);
+      refuseCall(expired);
+    }
   }
 
   private void recordCommitTimestamp(long timestamp) {

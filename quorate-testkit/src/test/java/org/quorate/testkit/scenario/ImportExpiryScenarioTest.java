@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
@@ -23,7 +22,6 @@ import org.quorate.api.TransactionResult;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.TransactionIdTag.TimeSource;
 import org.quorate.protocol.transaction.ImportReadiness;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** An import expires the IDs that may be older than it, and no others. */
@@ -178,7 +176,7 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "read,write:"})
+  @ValueSource(strings = {"", "read,write:", "append:"})
   void firstCallOfIdleClientIsNotExpiredAfterImportOfFutureExport(String rights) {
     SimulatedClient idleClient = importFutureExportBesideClient(rights);
 
@@ -189,13 +187,26 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
     verifyRecord(3, "10xx");
   }
 
+  /** The export may hold the effects of an earlier call, and has not reached the ID's shard. */
   @Test
-  @ExpectedToFail(value = "future-export-expires-new-id", withExceptions = KnownBugError.class)
-  void firstDelegatedCallOfIdleClientIsNotExpiredAfterImportOfFutureExport() {
-    SimulatedClient idleClient = importFutureExportBesideClient("append:");
+  void portableIdOfMemberStaysExpiredAfterPartialImportOfFutureExport() {
+    startShardedCluster(createSettings());
+    SimulatedClient member = cluster.addClient(createPrincipal("append:"));
+    TransactionId id =
+        Stream.generate(member::createPortableTransactionId)
+            .filter(other -> cluster.getDecisionOwners(other).equals(decisionOwners))
+            .findFirst()
+            .orElseThrow();
+    long exportTimestamp = (getCreationMillis(id) + Duration.ofHours(1).toMillis()) * 1_000;
+    SimulatedClient importer = addClient();
+    cluster.blockLinks(List.of(importer), decisionOwners);
+    importer.startImportPreparation(
+        Duration.ofSeconds(5), preparation -> preparation.prepareOwnExport(exportTimestamp));
+    runSeconds(6);
 
-    KnownBugError.throwIf(
-        startCommit(idleClient, APPEND).awaitResult() instanceof TransactionResult.Expired);
+    assertThat(startCommit(member, id, APPEND).awaitResult())
+        .isEqualTo(new TransactionResult.Expired(id));
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
   }
 
   /** Returns a client with {@code rights} that has been idle since before the import. */
