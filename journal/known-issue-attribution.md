@@ -25,7 +25,8 @@ final routes continue from a resumption of that configuration.
 - If the chosen chain locks such an ID later, its 30 s start no earlier than that.
 - A run in which no shard serves after the faults is [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md) if two chains
   have stopped each other. `ConflictObserver` tells the older one by its heartbeats.
-  A node must have stopped before the deadline that the run has missed. The history is still checked, with the older chain as the chosen one, but has no final audit. No other kind of failure is attributed.
+  A node must have stopped before the deadline that the run has missed. The run then does what `recover --keep` does for that chain, once, repeats the missed check, and goes on to its final audit.
+  Only the time in which no shard serves restarts the 30 s of an ID or a lock. An ID from before the revival needs no receipt, but must resolve. No other kind of failure is attributed.
 
 **What it can still hide.** A wrong answer to an operation that a fork's quorum has answered too, unless it leaves a trace in the records.
 `ForkedLockCheck` and `OldEpochCheck` cover some such cases. The first also fails a run in which the chosen chain serves a record that
@@ -41,4 +42,8 @@ observer did not link them to that call. It now finds the ID through the attempt
 violation of the history that remained. One did not end, because a revoked member retried forever, which is fixed. In seed 8343 a sibling sent a client the cached route
 of a stopped fork, for a shard that it did not own. The invariant `two_routes` fails on that, and no rule excuses it.
 
-**Tests.** `AnswerFilterTest` has one case for each limit above. `KnownIssuesTest` builds both issues, and adds violations that must not be attributed. `ConflictObserverTest` covers the outage.
+**Tests.** `AnswerFilterTest` has one case for each limit above. `KnownIssuesTest` builds both issues, and adds violations that must not be attributed. `ConflictObserverTest` covers the outage,
+and an audit that fails because the wrong chain was kept. `RandomConflictRecoveryTest` runs seeds until four have ended a conflict; a mutation that revives the rival's copies fails it.
+
+**Two errors of the observer** showed once such runs had an audit. A sole owner sends no heartbeat, and counted as the older chain. In 7 of the 8 seeds of [one batch](random-seeds.md#with-no-chain-that-prevails),
+the history was thus checked with the fork among the chosen routes. And a conflict between suspended replicas counted as no stop, which failed a run.

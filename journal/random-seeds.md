@@ -66,4 +66,6 @@ and 940569, 941327, 942295 and 943408 to fork-deletes-commits. The first three o
 ## With no chain that prevails
 
 Seeds 950001 to 951000 at 193136bb, which also have siblings, holds and revocations, had no failure. Eight ended as [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md):
-950031, 950167, 950323, 950324, 950518, 950688, 950841 and 950947. None was replayed. Before [that change](bugs/larger-fork-replaces-chain.md), 1 of 4,000 did.
+950031, 950167, 950323, 950324, 950518, 950688, 950841 and 950947. All eight pass their audit after a `recover --keep`. Before [that change](bugs/larger-fork-replaces-chain.md), 1 of 4,000 did.
+
+With every other fault a partitioned rollback, 45 of 239 seeds with 3 to 5 nodes ended a conflict that way, and passed their audits. One more failed by [an error of the observer](known-issue-attribution.md).

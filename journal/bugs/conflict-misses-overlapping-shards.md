@@ -10,4 +10,4 @@
 
 **Cost.** One more report or route lookup every 1.5 s for each rival. With many shards, the last one stops later than the first.
 
-**Test.** That seed failed without the fix. No scripted scenario has the case.
+**Test.** That seed failed without the fix. So does `OverlappingForkScenarioTest#conflictStopsEveryShardThatForkOverlaps`, which a mutation in `conflicts.toml` shows.

@@ -10,4 +10,4 @@
 
 **Cost.** One lookup every few seconds until it retires.
 
-**Test.** Seeds 11 and 30 of that test failed without the fix. No scripted scenario has the case.
+**Test.** Seeds 11 and 30 of that test failed without the fix. So does `OverlappingForkScenarioTest#forkRetiresAfterItHearsOfRevivalOfOneEnd`, which a mutation in `conflicts.toml` shows.

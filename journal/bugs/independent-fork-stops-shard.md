@@ -15,6 +15,6 @@ had never owned data. They formed a configuration of three. When the partition h
 A rule that keeps the first chain in run 1 sets the acknowledged commits of run 2 aside. Stopping both loses none.
 
 **Test.** The three tests `...NotStopNetwork` of `RivalResumptionScenarioTest` are expected to fail.
-A random run has no operator, so it ends there; see [how a run is attributed](../known-issue-attribution.md).
+A random run keeps the older chain and continues; see [how a run is attributed](../known-issue-attribution.md).
 
 **Open conditions.** The network and a fork have both restarted from the same configuration. When they meet, every shard that overlaps the fork stops until `recover --keep`.

@@ -389,6 +389,13 @@ public final class SimulatedClient extends SimulatedPeer {
         callback -> createRecovery(RevivalSettlement.Options.DEFAULT).reviveShards(callback));
   }
 
+  /** Like {@link #startRecovery}, with {@code --keep branchName}. */
+  public PendingResult<RevivalReport> startKeepingRecovery(String branchName) {
+    return startOperation(
+        callback ->
+            createRecovery(RevivalSettlement.Options.DEFAULT).keepBranch(branchName, callback));
+  }
+
   /** Starts to finish the pending revivals alone. */
   public PendingResult<RevivalReport> startSettlement(RevivalSettlement.Options options) {
     return startOperation(callback -> createRecovery(options).settleShards(callback));

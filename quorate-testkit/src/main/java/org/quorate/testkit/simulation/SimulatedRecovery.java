@@ -20,7 +20,15 @@ record SimulatedRecovery(
     RevivalSettlement.Options options) {
   /** Revives the shards without a quorum of which a copy is left. */
   void reviveShards(Consumer<RevivalReport> callback) {
-    statusCollector.accept(status -> mergeShards(status, callback));
+    statusCollector.accept(
+        status -> mergeShards(status, RevivalPlan.createPlans(status), callback));
+  }
+
+  /** Revives the shards of the conflicting branch {@code branchName} from its copies alone. */
+  void keepBranch(String branchName, Consumer<RevivalReport> callback) {
+    statusCollector.accept(
+        status ->
+            mergeShards(status, RevivalPlan.createKeepingPlans(status, branchName), callback));
   }
 
   void reviveShard(RevivalPlan plan, Consumer<ReviveReply.Result> callback) {
@@ -41,10 +49,11 @@ record SimulatedRecovery(
         status -> RevivalSettlement.settleShards(context, status, options, callback));
   }
 
-  private void mergeShards(NetworkStatus status, Consumer<RevivalReport> callback) {
+  private void mergeShards(
+      NetworkStatus status, List<RevivalPlan> plans, Consumer<RevivalReport> callback) {
     List<String> failures = new ArrayList<>();
     List<RevivalPlan> approved = new ArrayList<>();
-    for (RevivalPlan plan : RevivalPlan.createPlans(status)) {
+    for (RevivalPlan plan : plans) {
       if (plan.survivors().isEmpty()) {
         failures.add("shard " + Shards.formatPrefix(plan.getShard()) + " has no copy");
       } else {

@@ -186,7 +186,8 @@ class BenchmarkRunTest {
   @Test
   void formsALargeNetworkWithoutPilingShardsOnTheFirstOwners() {
     Profile profile = Profiles.loadProfile("growth").withNodeCount(300);
-    var settings = new BenchmarkSettings("growth", profile, false, 1, "0", 0, 1_000);
+    long seed = Long.getLong("quorate.scenarioSeed", 1);
+    var settings = new BenchmarkSettings("growth", profile, false, seed, "0", 0, 1_000);
     var testbed = new SimulatedTestbed(settings, Invite.DEFAULT_GENESIS, false);
 
     testbed.waitUntilReady();

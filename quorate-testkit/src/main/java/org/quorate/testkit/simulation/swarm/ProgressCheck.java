@@ -20,7 +20,6 @@ import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.testkit.history.HistoryRecorder;
@@ -29,7 +28,6 @@ import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
-import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.testkit.simulation.runtime.SimulationFailure;
 import org.quorate.testkit.simulation.swarm.ReplyOrder.Reply;
 
@@ -182,14 +180,11 @@ final class ProgressCheck {
     return ByteString.copyFrom(id.toByteArray());
   }
 
-  /** The receipt of an ID that is older than the retention period may have been deleted. */
+  /** An expired ID may have no receipt. */
   private boolean isReceiptOwed(ByteString id, Set<ByteString> acknowledgedIds) {
-    long ageMillis =
-        SimulatedHost.START_EPOCH_MILLIS
-            + cluster.getQueue().getMillis()
-            - Keys.getCreationMillis(id);
     return acknowledgedIds.contains(id)
-        && ageMillis < cluster.getSettings().genesis().getRetentionMillis();
+        && !SettlementMonitor.isPastRetention(cluster, id)
+        && !SettlementMonitor.isBeforeRevival(cluster, id);
   }
 
   private void removeSettledIds(Set<TransactionId> ids) {

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.RoleId;
@@ -36,11 +37,17 @@ final class QuorumMonitor {
 
   private Set<Long> shardsWithoutQuorum = Set.of();
   private Map<SimulatedNode, StatusReply> usableStatuses = Map.of();
+  private BooleanSupplier isNetworkStopped = () -> false;
 
   QuorumMonitor(SimulatedCluster cluster, ClusterHealth health, LossBudget budget) {
     this.cluster = cluster;
     this.health = health;
     this.budget = budget;
+  }
+
+  /** No shard has a quorum in a sample for which {@code isNetworkStopped} is true. */
+  void setStopCondition(BooleanSupplier isNetworkStopped) {
+    this.isNetworkStopped = isNetworkStopped;
   }
 
   /**
@@ -70,6 +77,9 @@ final class QuorumMonitor {
           && !running.equals(previousIncarnations.get(role))) {
         recordOutage(route.getShard());
       }
+    }
+    if (isNetworkStopped.getAsBoolean()) {
+      lostShards.add(Shards.ROOT);
     }
     lostShards.forEach(this::recordOutage);
     shardsWithoutQuorum = lostShards;

@@ -42,6 +42,7 @@ public final class RandomRun {
   private long outageEndMicros = Operation.NEVER;
   private long progressDeadlineMillis;
   private @Nullable String knownIssue;
+  private @Nullable SimulationFailure conflictOutage;
 
   /** Draws the run of {@code seed}. */
   public RandomRun(long seed) {
@@ -67,6 +68,10 @@ public final class RandomRun {
     return cluster;
   }
 
+  RunPlan getPlan() {
+    return plan;
+  }
+
   RunExtensions getExtensions() {
     return extensions;
   }
@@ -84,21 +89,10 @@ public final class RandomRun {
     } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
       failure = thrown;
     }
-    Throwable conflictOutage = null;
-    List<Route> stoppedRoutes =
-        isOutageAfterFork(failure) ? conflicts.listStoppedRoutes() : List.of();
-    if (!stoppedRoutes.isEmpty()) {
-      rollbacks.setStoppedRoutes(stoppedRoutes);
-      conflictOutage = failure;
-      failure = null;
-    }
     try {
       // A wrong answer outranks a lack of progress, which it may have caused.
       forkedLocks.checkCommits(rollbacks.listChosenRoutes());
-      CheckReport report = checkHistory();
-      if (conflictOutage == null) {
-        addHistoryCounters(report);
-      }
+      addHistoryCounters(checkHistory());
     } catch (RuntimeException | AssertionError thrown) {
       if (failure == null) {
         failure = thrown;
@@ -128,16 +122,47 @@ public final class RandomRun {
         seed, cluster.getQueue().getEventCount(), counters.getCounts(), failure, knownIssue);
   }
 
-  /** Returns whether {@code failure} follows if no shard serves, and a conflict came in time. */
-  private boolean isOutageAfterFork(@Nullable Throwable failure) {
-    if (faults.getKnownIssue() == null || !(failure instanceof SimulationFailure outage)) {
+  /**
+   * Runs {@code check}. If it fails because conflicts have stopped every shard, keeps the older
+   * chain and runs it again. A run may do that once.
+   */
+  private void checkProgress(Runnable check) {
+    startProgressDeadline();
+    try {
+      check.run();
+    } catch (SimulationFailure failure) {
+      List<Route> stoppedRoutes =
+          isOutageAfterFork(failure) ? conflicts.listStoppedRoutes() : List.of();
+      if (stoppedRoutes.isEmpty() || conflictOutage != null) {
+        throw failure;
+      }
+      conflictOutage = failure;
+      rollbacks.setStoppedRoutes(stoppedRoutes);
+      rollbacks.checkServingRoutes();
+      conflicts.keepRoutes(stoppedRoutes);
+      counters.increment("conflicts_recovered");
+      outageEndMicros = cluster.getQueue().getMicros();
+      check.run();
+    }
+  }
+
+  private void waitForOutcomes(SettlementMonitor settlement) {
+    while (settlement.hasOpenIds()) {
+      if (conflicts.isOutageInProgress()) {
+        throw new SimulationFailure("unresolved_id", "an ID has no outcome, and no shard serves");
+      }
+      cluster.runFor(Duration.ofMillis(SettlementMonitor.SAMPLE_INTERVAL_MILLIS));
+    }
+  }
+
+  /** Returns whether {@code outage} follows if no shard serves, and a conflict came in time. */
+  private boolean isOutageAfterFork(SimulationFailure outage) {
+    if (faults.getKnownIssue() == null) {
       return false;
     }
     long nowMillis = cluster.getQueue().getMillis();
     return switch (outage.getKind()) {
       case "not_resumed", "unsettled_id" -> conflicts.hasStoppedBy(progressDeadlineMillis);
-      case "late_settlement" ->
-          conflicts.hasStoppedBy(nowMillis - SettlementMonitor.SAMPLE_INTERVAL_MILLIS);
       case "unresolved_id", "not_committed" -> conflicts.hasStoppedBy(nowMillis);
       default -> false;
     };
@@ -148,7 +173,6 @@ public final class RandomRun {
   }
 
   private void runPhases() {
-
     RandomWorkload workload = new RandomWorkload(cluster, plan, counters);
     LockGrantObserver lockGrants = new LockGrantObserver(cluster.getQueue(), rollbacks);
     cluster.getNetwork().addObserver(rollbacks);
@@ -163,6 +187,9 @@ public final class RandomRun {
 
     SettlementMonitor settlement =
         new SettlementMonitor(cluster, faults.getQuorums(), lockGrants, counters);
+    faults
+        .getQuorums()
+        .setStopCondition(() -> faults.getKnownIssue() != null && conflicts.isOutageInProgress());
     settlement.start();
     workload.start();
     List<String> otherKeys =
@@ -210,8 +237,7 @@ public final class RandomRun {
     workload.refreshStaleAddresses();
     outageEndMicros = cluster.getQueue().getMicros();
     ProgressCheck progress = new ProgressCheck(cluster, workload, counters);
-    startProgressDeadline();
-    progress.checkResumption();
+    checkProgress(progress::checkResumption);
     waitFor(
         "no_result",
         () ->
@@ -224,10 +250,14 @@ public final class RandomRun {
                 && (members == null || members.isFinished()));
 
     cluster.logEvent("progress check starts");
-    startProgressDeadline();
-    progress.checkSettlement(lockGrants.getAcknowledgedIds(cluster.getRunningNodes()), rollbacks);
-    settlement.finish();
-    progress.checkCommits();
+    checkProgress(
+        () -> {
+          progress.checkSettlement(
+              lockGrants.getAcknowledgedIds(cluster.getRunningNodes()), rollbacks);
+          waitForOutcomes(settlement);
+        });
+    settlement.stop();
+    checkProgress(progress::checkCommits);
     progress.checkOldClients();
     cluster.waitUntilSettled();
     // Every fork has stopped by now.

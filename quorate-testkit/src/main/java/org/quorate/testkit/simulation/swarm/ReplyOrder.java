@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.RoleId;
@@ -49,11 +50,13 @@ final class ReplyOrder {
                     && isChosen(first.getKey(), chosen));
   }
 
+  /** A revived route follows every chain of an earlier generation, so it identifies none. */
   private static boolean isChosen(RoleId role, List<Route> chosen) {
     return Iterables.any(
         chosen,
         route ->
             Shards.overlaps(route.getShard(), role.getShard())
+                && Epochs.getGeneration(route.getEpoch()) == Epochs.getGeneration(role.getEpoch())
                 && Branches.mayDescendFrom(route, role));
   }
 }

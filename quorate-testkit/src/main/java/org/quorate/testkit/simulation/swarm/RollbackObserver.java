@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
@@ -68,7 +69,10 @@ final class RollbackObserver implements MessageObserver {
     replyCountsByRollback.put(rollback, order.getReplyCount());
   }
 
-  /** Takes {@code routes} for the chosen ones, although conflicts have stopped them. */
+  /**
+   * Takes {@code routes} for the chosen ones, although conflicts have stopped them. Their revivals
+   * are chosen too.
+   */
   void setStoppedRoutes(List<Route> routes) {
     stoppedRoutes = routes;
   }
@@ -94,7 +98,12 @@ final class RollbackObserver implements MessageObserver {
   }
 
   private List<Route> listServingRoutes() {
-    return stoppedRoutes.isEmpty() ? cluster.getShardMap().listRoutes() : stoppedRoutes;
+    List<Route> routes = new ArrayList<>(cluster.getShardMap().listRoutes());
+    if (!stoppedRoutes.isEmpty()) {
+      routes.removeIf(route -> Epochs.getGeneration(route.getEpoch()) == 0);
+      routes.addAll(stoppedRoutes);
+    }
+    return routes;
   }
 
   /** Numbers a reply that {@code voter} sends now, for {@link #areAllForked}. */

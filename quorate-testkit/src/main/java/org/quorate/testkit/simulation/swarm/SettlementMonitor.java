@@ -2,7 +2,6 @@ package org.quorate.testkit.simulation.swarm;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -58,17 +57,34 @@ final class SettlementMonitor implements MessageObserver {
     locks = new LockMonitor(cluster, quorums, coordinators);
   }
 
+  /** Returns whether {@code id} is older than the retention period. */
+  static boolean isPastRetention(SimulatedCluster cluster, ByteString id) {
+    long nowMillis = SimulatedHost.START_EPOCH_MILLIS + cluster.getQueue().getMillis();
+    return nowMillis - Keys.getCreationMillis(id)
+        >= cluster.getSettings().genesis().getRetentionMillis();
+  }
+
+  /** Returns whether a revival of its decision shard has expired {@code id}. */
+  static boolean isBeforeRevival(SimulatedCluster cluster, ByteString id) {
+    return cluster
+        .getShardMap()
+        .findEntry(Keys.getReceiptKey(id))
+        .filter(entry -> Keys.getCreationMillis(id) < entry.configuration().getRevivalMillis())
+        .isPresent();
+  }
+
   void start() {
     cluster.getNetwork().addObserver(this);
     cluster.getNetwork().addObserver(coordinators);
     scheduleCheck();
   }
 
-  /** Lets time pass until every ID that is owed an outcome has one, and ends the checks. */
-  void finish() {
-    while (openIds.stream().anyMatch(this::isOwedOutcome)) {
-      cluster.runFor(Duration.ofMillis(SAMPLE_INTERVAL_MILLIS));
-    }
+  /** Returns whether an ID is owed an outcome, and had none at the last sample. */
+  boolean hasOpenIds() {
+    return openIds.stream().anyMatch(this::isOwedOutcome);
+  }
+
+  void stop() {
     cluster.getNetwork().removeObserver(this);
     cluster.getNetwork().removeObserver(coordinators);
     timer.cancel();
@@ -116,8 +132,7 @@ final class SettlementMonitor implements MessageObserver {
       recordSettlement(id, nowMillis - messageMillis);
       return true;
     }
-    if (SimulatedHost.START_EPOCH_MILLIS + nowMillis - Keys.getCreationMillis(id)
-        >= cluster.getSettings().genesis().getRetentionMillis()) {
+    if (isPastRetention(cluster, id)) {
       counters.increment("settlement_expired");
       return true;
     }
@@ -138,6 +153,10 @@ final class SettlementMonitor implements MessageObserver {
             && nowMillis - lockGrants.findUnpromptedLockMillis(id) > BOUND_MILLIS;
     if (!hasOverdueQuorum && overdueGrants.isEmpty()) {
       return false;
+    }
+    if (isBeforeRevival(cluster, id)) {
+      counters.increment("settlement_expired");
+      return true;
     }
     // The chosen chain may first hear of a fork's ID from a node that has rejoined.
     long lockMillis =
