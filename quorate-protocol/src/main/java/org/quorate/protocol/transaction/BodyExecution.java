@@ -180,6 +180,8 @@ final class BodyExecution implements TransactionContext {
     }
     Set<ByteString> staleKeys = attempts.selectStaleKeys(keys);
     if (!staleKeys.isEmpty()) {
+      // The locks also have to outlast the downloads of the snapshot. The delegate limits them.
+      delegation.setHoldMillis(FunctionTimer.MAX_HOLD_MILLIS);
       delegation.readRecords(
           staleKeys,
           /* declaredKeys= */ ImmutableSet.of(),

@@ -5,7 +5,7 @@ import org.quorate.protocol.rpc.PeerContext;
 /** Measures how long a call's function computes, so that a rerun keeps its locks for that long. */
 final class FunctionTimer {
   /** Half of the default timeout. Rivals wait for this long, and still have to commit. */
-  private static final long MAX_HOLD_MILLIS = 10_000;
+  static final long MAX_HOLD_MILLIS = 10_000;
 
   private final PeerContext context;
   private final TransactionBody body;

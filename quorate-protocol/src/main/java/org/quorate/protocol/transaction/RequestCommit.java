@@ -64,6 +64,11 @@ final class RequestCommit {
   }
 
   void start() {
+    if (!readRecords.isEmpty()
+        && !readRecords.keySet().containsAll(body.getValueHashes().keySet())) {
+      // A delegate holds only the stale keys of a large read, which a failed vote would unlock.
+      attempts.getFailedKeys().addAll(RequestPlanner.findGuardedKeys(request));
+    }
     if (!delegateIfRestricted(readRecords)) {
       call.runAdmittedStep(CallState.COMMITTING, listKeys(), this::lockRequest);
     }

@@ -16,11 +16,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
-import org.quorate.api.TransactionResult;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 
 /** Functions on keys that rivals use continuously get their results, on a wide-area network. */
@@ -178,15 +178,23 @@ final class BusyKeyScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "large-function-refusal-starves", withExceptions = KnownBugError.class)
   void overdraftWithLargeReadsIsReportedAfterReadOfBusyKey() {
-    Call call = runLargeFunction(createPayment(60, 60).build());
+    assertRefused(runLargeFunction(createPayment(60, 60).build()), RefusalReason.FORBIDDEN);
 
     verifyChanges(Map.of());
-    KnownBugError.throwIf(
-        call.awaitResult() instanceof TransactionResult.Refused refused
-            && refused.reason() == RefusalReason.CONFLICT);
-    assertRefused(call, RefusalReason.FORBIDDEN);
+  }
+
+  @Test
+  void overdraftWithLargeReadsNeedsOneRerun() {
+    ada.setTimeout(Duration.ofSeconds(60));
+    List<Envelope> requests = watchMessages(Messages.matchSenders(ada));
+
+    assertRefused(runLargeFunction(createPayment(60, 60).build()), RefusalReason.FORBIDDEN);
+
+    assertThat(requests)
+        .extracting(request -> request.message().getDelegationRequest().getExecutionNumber())
+        .contains(2)
+        .doesNotContain(3);
   }
 
   @Test
