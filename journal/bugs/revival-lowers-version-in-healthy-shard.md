@@ -1,6 +1,6 @@
 # A revival lowered a version in another shard
 
-**Fixed for snapshots.** Found by seed 2 of `RandomRevivalTest`, after an unrelated change had shifted its messages.
+**Fixed.** Found by seed 2 of `RandomRevivalTest`, after an unrelated change had shifted its messages.
 
 **How it showed.** A snapshot returned version 1 of a key in a healthy shard. The decision shard of that commit then lost its majority, and after the revival the key had version 0.
 
@@ -11,7 +11,15 @@ Raising the versions of an abandoned attempt's keys was rejected on paper: a loc
 
 **Cost.** A read that meets a commit in flight waits for the first owner of the key to learn it, and for about a second if the learner is silent. Not measured.
 
-**What remains.** A function that waits behind the lock still learns the outcome from the decision owners. If it then declines, it has seen a version that such a revival drops.
-Left to try: the same rule for waiters, which would slow every contended record.
+**Functions.** One that waited behind the lock also learned the outcome from the decision owners, and so saw a version that such a revival drops. A waiter now has the same rule.
+It forwards the `COMMIT` to the key's owners, whose next grant shows it. That adds up to one round trip for each commit of a contended record.
 
-**Test.** `RevivedAcceptScenarioTest#revivalOfDecisionShardLowersNoVersionThatSnapshotHasShown`. `#revivalOfDecisionShardLowersNoVersionThatFunctionHasRead` is expected to fail.
+| `simulate --profile hot-record --scale 0.01 --seed 1`, one run each | Reported commits of that record in 60 s |
+|---|---:|
+| Before | 81 |
+| The waiter waits for the learner's announcement. A member that coordinates its own attempt does this | 30 |
+| The waiter forwards the outcome. Chosen | 66 |
+| The same, with no wait for a commit of the key's own shard. Rejected, because that shard may split | 54 |
+
+**Tests.** `RevivedAcceptScenarioTest#revivalOfDecisionShardLowersNoVersionThatSnapshotHasShown` and `#revivalOfDecisionShardLowersNoVersionThatFunctionHasRead`.
+`LockingReadScenarioTest#waitersCommitInOrderWithNoAnnouncementAndNoRetry` now lets the forwarded outcomes pass, and expects the owners to have applied them.

@@ -71,7 +71,10 @@ class LockingReadScenarioTest extends ShardedScenario {
   void waitersCommitInOrderWithNoAnnouncementAndNoRetry() {
     startCluster(3);
     List<SimulatedClient> clients = addClients(3);
-    dropMessages(ANNOUNCEMENT.or(RECOVERY));
+    // A waiter forwards its predecessor's commit, whose nonce it does not know.
+    var hasNonce =
+        Messages.matchMessage(sent -> sent.getOutcomeAnnouncement().getAttemptNonce() != 0);
+    dropMessages(ANNOUNCEMENT.and(Messages.FROM_NODE.or(hasNonce)).or(RECOVERY));
     MessageRule commits = holdMessages(CHANGE.or(BALLOT_ZERO));
     List<Call> calls = new ArrayList<>();
     for (SimulatedClient client : clients) {
@@ -84,7 +87,7 @@ class LockingReadScenarioTest extends ShardedScenario {
     commits.release();
 
     calls.forEach(Scenario::assertCommitted);
-    assertThat(getStoredRecord(nodeA, KEY).getVersion()).isOne();
+    assertThat(getStoredRecord(nodeA, KEY).getVersion()).isEqualTo(3);
     assertThat(clients).extracting(client -> getCount(client, "attempts")).containsOnly(1L);
     verifyRecord(4, "13");
   }

@@ -2,6 +2,7 @@ package org.quorate.protocol.transaction.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -116,7 +117,7 @@ final class KeyGrants {
     boolean isFolded = false;
     for (RecordLock commit : listUnappliedCommits()) {
       Change change = commit.getChange();
-      if (!commit.hasChange() || !canApply(change, record, lacksValue)) {
+      if (!commit.hasChange() || !isKnownToOwner(commit) || !canApply(change, record, lacksValue)) {
         return null;
       }
       record = Records.applyLock(record, commit, commit.getCommitTimestamp());
@@ -147,6 +148,19 @@ final class KeyGrants {
     }
     commits.sort(RecordLock.COMMIT_ORDER);
     return commits;
+  }
+
+  /** Returns the reported locks of the committed predecessors that no grant shows as such. */
+  List<RecordLock> listCommitsUnknownToOwners() {
+    return FluentIterable.from(listUnappliedCommits())
+        .filter(commit -> !isKnownToOwner(commit))
+        .transform(commit -> requireNonNull(predecessorsByAttempt.get(commit.getAttemptId())))
+        .toList();
+  }
+
+  /** A revival of the decision shard abandons a commit that no owner of a record has applied. */
+  private boolean isKnownToOwner(RecordLock commit) {
+    return requireNonNull(predecessorsByAttempt.get(commit.getAttemptId())).isCommitted();
   }
 
   private static boolean canApply(Change change, Record record, boolean lacksValue) {

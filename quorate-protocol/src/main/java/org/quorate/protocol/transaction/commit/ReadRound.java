@@ -2,9 +2,11 @@ package org.quorate.protocol.transaction.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +24,9 @@ import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
 import org.quorate.protocol.transaction.value.ValueDownloads;
+import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReadReply;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Vote;
@@ -40,6 +44,7 @@ final class ReadRound extends LockRound {
   private final Map<ByteString, KeyGrants> grantsByKey = new HashMap<>();
   private final Map<ByteString, LockedRecord> records = new HashMap<>();
   private final Set<ByteString> skippedKeys = new HashSet<>();
+  private final SetMultimap<ByteString, Long> forwardedAttemptsByKey = HashMultimap.create();
   private final OutcomeSubscriptions predecessors;
   private final ValueDownloads downloads;
   private long startMillis;
@@ -208,6 +213,7 @@ final class ReadRound extends LockRound {
       LockedRecord locked = getGrants(key).findRecord(target.getTally());
       if (locked == null) {
         subscribeToPredecessors(target);
+        forwardCommits(target);
       } else if (!locked.lacksValue() || !plan.needsValue(key)) {
         records.put(key, locked);
       }
@@ -270,6 +276,30 @@ final class ReadRound extends LockRound {
     if (isFirstWait && !predecessors.isEmpty() && context.getCopyCount() > 1) {
       // Rivals split the owners, so each of them may need the reply of every owner.
       sendDuplicates(ImmutableList.of(target));
+    }
+  }
+
+  /**
+   * Sends the owners of {@code target} the commits that they have yet to show. This coordinator
+   * usually counts those before the learner does. A member may announce only its own attempts.
+   */
+  private void forwardCommits(Target<Vote> target) {
+    if (context.environment().network().getLocalPrincipal().isMember()) {
+      return;
+    }
+    for (RecordLock commit : getGrants(target.getKey()).listCommitsUnknownToOwners()) {
+      ByteString transactionId = commit.getTransactionId();
+      ShardRoute route =
+          context.routes().findRoute(Keys.computePosition(Keys.getReceiptKey(transactionId)));
+      if (route != null && forwardedAttemptsByKey.put(target.getKey(), commit.getAttemptId())) {
+        Decision decision = requireNonNull(predecessors.findDecision(commit));
+        Message.Builder announcement =
+            Message.newBuilder()
+                .setOutcomeAnnouncement(
+                    Records.createOutcome(transactionId, commit.getAttemptId(), decision))
+                .setOutcomeOrigin(route.getId().toOrigin());
+        target.getOwners().forEach(owner -> context.send(owner, announcement));
+      }
     }
   }
 
