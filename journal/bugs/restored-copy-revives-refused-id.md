@@ -1,6 +1,6 @@
 # A restored store made a revival trust a minority's accept
 
-**Fixed for lock breaks.** Found by an independent, model-run test of [the fix](../revived-accepts.md) of `refused-id-commits-after-revival`.
+**Fixed for lock breaks, and open for renunciations.** Found by an independent, model-run test of [the fix](../revived-accepts.md) of `refused-id-commits-after-revival`.
 
 **Symptom.** One of three owners has accepted a proposal. The others abort the ID and lose their disks. One of them is restored from an earlier backup before
 the revival, and the refused ID commits.
@@ -22,7 +22,8 @@ when a stopped network is upgraded and moved.
 
 **Two histories for a renunciation.** Every store has the accept and the write, and none has an outcome. Either the network crashed after the commit was reported, and its stores were moved intact.
 Or these are backups of every owner from that instant, and the running network then abandoned the attempt because its coordinator had renounced it. The first has lost no store, so promise 1 requires the commit.
-Whether a release could abandon an attempt in that state was not checked, and no test has it.
+By the documents of 0.3.0, a record shard whose acknowledgements are lost leads to the second.
+`#expiresIdThatWasRenouncedAfterBackupOfAllAcceptsAndWrites` injects that `ABANDON`, and is expected to fail.
 
 **Tests.** `RevivedAcceptScenarioTest#expiresAbortedIdBesideStoresFromEarlierBackup`, `#expiresIdThatBreakHasAbortedAfterBackupOfAllAccepts`,
 `#keepsUnannouncedCommitAcrossMoveOfAllStores` and `#keepsCarriedCommitWhoseWriteIsInAllMovedStores`.

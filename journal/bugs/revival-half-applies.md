@@ -1,6 +1,6 @@
 # A revival can leave a transaction half applied
 
-Known from the design of the revival, and reproduced in the simulator. **Open; both cases are impossible
+Known from the design of the revival, and reproduced in the simulator. **Open; the first two cases are impossible
 to fix.**
 
 **A write that only the lost owners had.** A transfer commits with four of the seven owners of one key,
@@ -36,11 +36,21 @@ expired, which is true, so the rule stays.
 The closed shard abandoned the attempt. Before the merge, the command now reads the undecided locks of all nodes, and then searches for records that name those attempts. The new owner stores each such `COMMIT`,
 so the other writes apply and the ID is expired (`RevivedAcceptScenarioTest#completesCommitThatOnlyRecordShows`). That costs one or two scans of every node's records, needs the full invite, and restores at most 2,048 outcomes in a shard.
 
-If the applied key has changed again, the survivors store the same as after an `ABANDON` that the lock's owners have missed. The lock cannot apply in that history, where the ID may have been refused.
-Keeping it for good would only hide the key, whose other shard already shows the commit. Such an attempt is abandoned, and listed.
+**Fixed within a bound: the applied key has changed again.** A record names only its last writer, so the search found nothing, and the attempt was abandoned. A node now stores the attempt
+of each commit that it applies for another decision shard (`AppliedCommits`), and the search reads those too (`completesCommitWhoseAppliedKeyHasChangedAgain`). The entries are in 256 ring buffers of 256, by the receipt's position.
+A shard without a quorum commits nothing, so its last entries stay, unless the network has so many shards that others share its ring. That costs one write of about 40 bytes at each owner for such a commit, with no sync of its own,
+at most 3 MB on a node, and a third scan. The model has no search, so it is unchanged.
 
-A delegate draws its ID in the shard of its member's, so a lost outcome expires both (`delegatedCommitWhoseOutcomeIsLostDoesNotResolveAsAborted`). By reading, the member's ID can still resolve as aborted
-if that shard has split between the two, if the delegate did not know its depth, or if a stored proposal expires in a healthy shard. No test has those.
+The attempt is still abandoned, and listed, if no running node has the entry: all that applied it have left, or have applied 256 later commits of that ring while no owner of the locked key learned the outcome.
+`completesCommitWhoseAppliedKeyHasChangedAgainAndLostAllItsOwners` is expected to fail. Two options for that are not built:
+
+- Keep an entry until the other writes have applied, and copy it in handoffs. No node learns when that is, so each commit would need a further round.
+- Keep each lock without evidence until an operator decides. Every revival under load leaves such locks, and the operator has no more evidence than the search.
+
+**Fixed: a member's ID in another shard.** A delegate draws its ID in the shard of its member's, so a lost outcome expires both (`delegatedCommitWhoseOutcomeIsLostDoesNotResolveAsAborted`). After a split between the two,
+the revived shard abandoned the attempt, and the member's committed ID resolved as aborted. A revived shard now marks each `ABANDON` of an earlier ID as expiring, and the owners of the member's receipt store that mark.
+A restart had also erased such marks, because the migration of format 2 replaced every stored `ABANDON` (`delegatedCommitWhoseOutcomeIsLostAfterSplitDoesNotResolveAsAborted` has both).
+By reading, the ID can still resolve as aborted if an earlier release's proposal has carried the member's receipt, and no quorum of its owners has that lock.
 
 **Tests.** `RevivalScenarioTest.revivalKeepsTransferWhole` and
 `majorityThatIsCutOffDoesNotCommitBesideRevivedShard`, both expected to fail.

@@ -28,19 +28,23 @@ final class CommitListScan {
 
   CommitListScan(
       PeerContext context,
-      long minTimestamp,
+      CommitListRequest firstRequest,
       Consumer<CommitListReply.Entry> onEntry,
       Consumer<Peer> onSilentNode,
       Runnable onEnd) {
     this.context = context;
-    this.firstRequest =
-        CommitListRequest.newBuilder()
-            .setEnd(Shards.POSITION_LIMIT)
-            .setMinTimestamp(minTimestamp)
-            .build();
+    this.firstRequest = firstRequest;
     this.onEntry = onEntry;
     this.onSilentNode = onSilentNode;
     this.onEnd = onEnd;
+  }
+
+  /** Returns the first request of a scan of all positions from {@code minTimestamp} on. */
+  static CommitListRequest createRequest(long minTimestamp) {
+    return CommitListRequest.newBuilder()
+        .setEnd(Shards.POSITION_LIMIT)
+        .setMinTimestamp(minTimestamp)
+        .build();
   }
 
   /** Returns false for a node's invite, with which a scan reads nothing. */

@@ -61,7 +61,7 @@ final class InDoubtCollector {
             : "every transaction, because only the full invite may list them");
     new CommitListScan(
             context,
-            minTimestamp,
+            CommitListScan.createRequest(minTimestamp),
             this::addEntry,
             node -> omissions.add("some rows of " + node + ", which stopped answering"),
             this::reportList)

@@ -16,6 +16,7 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.CommitListReply;
+import org.quorate.protocol.wire.CommitListRequest;
 
 /**
  * Finds the attempts of lost decision shards that one owner has applied, while another still has
@@ -47,14 +48,19 @@ final class LostOutcomeSearch {
   void start(Consumer<List<CommitListReply.Entry>> callback) {
     Runnable onEnd = () -> callback.accept(ImmutableList.copyOf(commitsByAttempt.values()));
     scanNodes(
-        Records.TIMESTAMP_LIMIT,
+        CommitListScan.createRequest(Records.TIMESTAMP_LIMIT),
         this::addLock,
         () -> {
           if (transactionIdsByAttempt.isEmpty()) {
             onEnd.run();
           } else {
             long minMillis = Math.max(0, minCreationMillis - CLOCK_MARGIN_MILLIS);
-            scanNodes(TimeUnit.MILLISECONDS.toMicros(minMillis), this::addEvidence, onEnd);
+            CommitListRequest rows =
+                CommitListScan.createRequest(TimeUnit.MILLISECONDS.toMicros(minMillis));
+            CommitListRequest appliedCommits =
+                rows.toBuilder().setListsAppliedCommits(true).build();
+            scanNodes(
+                rows, this::addEvidence, () -> scanNodes(appliedCommits, this::addEvidence, onEnd));
           }
         });
   }
@@ -66,8 +72,8 @@ final class LostOutcomeSearch {
   }
 
   private void scanNodes(
-      long minTimestamp, Consumer<CommitListReply.Entry> onEntry, Runnable onEnd) {
-    new CommitListScan(context, minTimestamp, onEntry, silentNode -> {}, onEnd).start(nodes);
+      CommitListRequest firstRequest, Consumer<CommitListReply.Entry> onEntry, Runnable onEnd) {
+    new CommitListScan(context, firstRequest, onEntry, silentNode -> {}, onEnd).start(nodes);
   }
 
   private void addLock(CommitListReply.Entry entry) {

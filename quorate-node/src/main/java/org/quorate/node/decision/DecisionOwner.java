@@ -328,7 +328,23 @@ public final class DecisionOwner {
   }
 
   void applyOutcome(AttemptOutcome outcome) {
-    onOutcome.accept(outcome);
+    onOutcome.accept(
+        mayReplaceLostCommit(outcome)
+            ? outcome.toBuilder().setDecision(Recovery.EXPIRING_ABANDON).build()
+            : outcome);
+  }
+
+  /**
+   * Returns whether {@code outcome} is an ABANDON of an attempt that lost owners may have
+   * committed. The ID of a member whose receipt it has locked in another shard then expires too.
+   */
+  private boolean mayReplaceLostCommit(AttemptOutcome outcome) {
+    if (!outcome.getDecision().getAbandon() || outcome.hasReceiptAborted()) {
+      return false;
+    }
+    long position = context.rows().getPosition(Keys.getReceiptKey(outcome.getTransactionId()));
+    Replica replica = context.replicas().findLatestReplica(position);
+    return replica != null && replica.precedesRevival(outcome.getTransactionId());
   }
 
   public RegisterAcceptor getAcceptor() {

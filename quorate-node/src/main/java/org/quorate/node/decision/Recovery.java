@@ -48,7 +48,7 @@ final class Recovery {
     void handleChosenOutcome(AttemptOutcome outcome);
   }
 
-  private static final Decision EXPIRING_ABANDON =
+  static final Decision EXPIRING_ABANDON =
       Records.ABANDON.toBuilder().setReceipt(AbortedReceipts.EXPIRED).build();
 
   private final PeerContext context;

@@ -9,11 +9,13 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.quorate.node.decision.DecisionOwner;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
 import org.quorate.node.replica.BackgroundBudget;
 import org.quorate.node.replica.Replica;
+import org.quorate.node.state.AppliedCommits;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.AttemptIds;
@@ -63,6 +65,7 @@ public final class RecordOwner {
   private final RecordRepairer repairer;
   private final BreakAcceptor breaks;
   private final DecisionOwner decisions;
+  private final AppliedCommits appliedCommits;
   private final ActivityMeter activity = new ActivityMeter();
 
   /** Creates the record owner and the decision owner of a node. */
@@ -80,6 +83,7 @@ public final class RecordOwner {
     barriers = new WriteBarriers(context.peer(), context.rows());
     exports = new ExportService(context, barriers, holders);
     values = new ValueCache(context);
+    appliedCommits = new AppliedCommits(context.store());
     repairer = new RecordRepairer(context);
     breaks = new BreakAcceptor(context, holders, repairer, this::releaseRow);
     decisions = new DecisionOwner(context, this::applyOutcome);
@@ -267,10 +271,29 @@ public final class RecordOwner {
             applyDecision(context.rows().getRow(key), outcome, entry, fetchDelayMillis);
           }
         });
+    if (isNew && Records.commitsTransaction(decision)) {
+      storeAppliedCommit(outcome, entries.keySet());
+    }
     // A merged lock is overdue at once, so it ends before the next handoff can pass it on.
     // R11: behind a backlog, the write is probably only not fetched yet.
     if (isOverdue && !repairer.hasBacklog()) {
       lockedKeys.forEach(key -> dropUnwrittenLock(key, attemptId));
+    }
+  }
+
+  /** Keeps evidence of {@code commit} if this node owns one of {@code keys} in another shard. */
+  private void storeAppliedCommit(AttemptOutcome commit, Set<ByteString> keys) {
+    long receiptPosition =
+        context.rows().getPosition(Keys.getReceiptKey(commit.getTransactionId()));
+    for (ByteString key : keys) {
+      Replica replica = context.replicas().findWritableReplica(context.rows().getPosition(key));
+      if (!isFrozenByRevival(key)
+          && replica != null
+          && !Shards.containsPosition(replica.getShard(), receiptPosition)) {
+        appliedCommits.addCommit(
+            receiptPosition, commit.getAttemptId(), commit.getDecision().getCommitTimestamp());
+        return;
+      }
     }
   }
 

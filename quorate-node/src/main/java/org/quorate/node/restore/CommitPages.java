@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
+import org.quorate.node.state.AppliedCommits;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.Region;
@@ -37,6 +38,9 @@ final class CommitPages {
 
   /** Returns the page that {@code request} starts at. */
   static CommitListReply readPage(ShardContext context, CommitListRequest request) {
+    if (request.getListsAppliedCommits()) {
+      return AppliedCommits.readPage(context.store(), request);
+    }
     RowStore rows = context.rows();
     int period = request.getPeriod();
     long maxEnd = period == Region.RECORD_PERIOD ? findEndOfLocks(rows, request) : request.getEnd();

@@ -37,6 +37,8 @@ public final class NodeStore {
     REGISTERS('g'),
     /** Attempt ID to the OutcomeRequest for an ID that may be known to this node alone. */
     UNREPORTED_IDS('i'),
+    /** Ring and slot to AppliedCommit. See {@link AppliedCommits}. */
+    APPLIED_COMMITS('k'),
     /** Shard and epoch to RoleState. */
     ROLES('o'),
     /** Shard and epoch to ObservedWriteSequences. */

@@ -27,11 +27,16 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.revival.InDoubtList;
+import org.quorate.client.revival.RevivalPlan;
 import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -315,6 +320,65 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void completesCommitThatOnlyRecordShows(boolean isGuardedUpdate) {
+    Call call = loseOutcomeOfPartlyAppliedCommit(isGuardedUpdate);
+
+    recoverShards();
+
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    assertThat(cluster.sumCounters()).containsKey("lost_outcomes_restored");
+  }
+
+  /** The restart clears the cached decisions, so no record and no cache names the attempt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesCommitWhoseAppliedKeyHasChangedAgain(boolean isGuardedUpdate) {
+    Call call = loseOutcomeOfPartlyAppliedCommit(isGuardedUpdate);
+    incrementOtherKey();
+    restartOwners(otherOwners);
+
+    recoverShards();
+
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "7", otherKey, "14"));
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+  }
+
+  /** Applied commits are local to a node, and a handoff does not copy them. */
+  @Test
+  @ExpectedToFail(value = "revival-half-applies", withExceptions = KnownBugError.class)
+  void completesCommitWhoseAppliedKeyHasChangedAgainAndLostAllItsOwners() {
+    loseOutcomeOfPartlyAppliedCommit(/* isGuardedUpdate= */ false);
+    incrementOtherKey();
+    for (SimulatedNode owner : otherOwners) {
+      owner.crash();
+      waitUntil(() -> !cluster.getOwners(otherKey).contains(owner));
+      runSeconds(30);
+    }
+
+    recoverShards();
+
+    Map<String, String> records = cluster.readRecords(List.of(KEY, otherKey));
+    KnownBugError.throwIf(records.equals(Map.of(KEY, "10", otherKey, "14")));
+    assertThat(records).isEqualTo(Map.of(KEY, "7", otherKey, "14"));
+  }
+
+  private void incrementOtherKey() {
+    SimulatedClient writer = addClient();
+    assertCommitted(
+        startCommit(
+            writer,
+            createIdInShardOf(writer, otherKey),
+            TransactionRequest.newBuilder().expect(otherKey, 2).put(otherKey, "14").build()));
+    waitUntil(
+        () ->
+            otherOwners.stream()
+                .allMatch(node -> getStoredRecord(node, otherKey).getVersion() == 3));
+  }
+
+  /** Leaves {@link #otherKey} applied, {@link #KEY} locked, and no outcome at a survivor. */
+  private Call loseOutcomeOfPartlyAppliedCommit(boolean isGuardedUpdate) {
     startShardedCluster(createSettings().withoutInvariantChecks());
     dropMessages(
         matchRecipients(decisionOwners.subList(4, 7))
@@ -337,13 +401,7 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     removeNetworkFaults();
     runSeconds(15);
     assertThat(keyOwners).allMatch(node -> getStoredRecord(node, KEY).getVersion() == 1);
-
-    recoverShards();
-
-    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
-        .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
-    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
-    assertThat(cluster.sumCounters()).containsKey("lost_outcomes_restored");
+    return call;
   }
 
   /** Only the lost decision owners know the outcome, which a reader can learn from them. */
@@ -379,9 +437,6 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
 
   /** A function that waits behind the lock learns the outcome from the decision owners. */
   @Test
-  @ExpectedToFail(
-      value = "revival-lowers-version-in-healthy-shard",
-      withExceptions = KnownBugError.class)
   void revivalOfDecisionShardLowersNoVersionThatFunctionHasRead() {
     startShardedCluster(createSettings().withoutInvariantChecks());
     dropMessages(
@@ -406,8 +461,8 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     runSeconds(2);
     loseOwnersAndRecover(decisionOwners.subList(0, 4));
 
-    KnownBugError.throwIf(
-        addClient().readSnapshot(List.of(KEY)).get(KEY).getVersion() < readVersion.get());
+    assertThat(addClient().readSnapshot(List.of(KEY)).get(KEY).getVersion())
+        .isGreaterThanOrEqualTo(readVersion.get());
   }
 
   /** A delegate draws its ID in the shard of its member's, so a revival covers both. */
@@ -435,6 +490,43 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     loseOwnersAndRecover(cluster.getDecisionOwners(id).subList(0, 5));
 
     assertThat(resolveOutcome(id)).isIn(Outcome.COMMITTED, Outcome.EXPIRED);
+  }
+
+  /** The delegate draws its ID while the network has one shard, which then splits. */
+  @Test
+  void delegatedCommitWhoseOutcomeIsLostAfterSplitDoesNotResolveAsAborted() {
+    startCluster(7, createSettings().withoutInvariantChecks());
+    SimulatedClient member =
+        cluster.addClient(
+            Principal.createMember("ada", List.of(Permission.parse("read,debit:" + KEY))));
+    dropMessages(Messages.ANNOUNCEMENT);
+    List<Envelope> proposals = watchMessages(Messages.REGISTER_REQUEST);
+    Call call = startCommit(member, createDecrement());
+    assertCommitted(call);
+    dropMessages(Messages.RECOVERY);
+    TransactionId delegateId =
+        TransactionId.fromByteArray(
+            proposals.get(0).message().getRegisterRequest().getTransactionId().toByteArray());
+    cluster.addNodes(33);
+    waitUntil(
+        () ->
+            Collections.disjoint(
+                cluster.getDecisionOwners(delegateId), cluster.getDecisionOwners(call.id())));
+    cluster.waitUntilSettled();
+    cluster.getDecisionOwners(delegateId).forEach(SimulatedNode::crash);
+    runSeconds(1);
+    removeNetworkFaults();
+    runSeconds(15);
+
+    SimulatedClient operator = cluster.addClient();
+    for (RevivalPlan plan :
+        RevivalPlan.createPlans(operator.getNetworkStatus(), /* createsEmpty= */ true)) {
+      assertThat(operator.startRevival(plan).awaitResult()).isEqualTo(ReviveReply.Result.DONE);
+    }
+    awaitLocks(KEY, 0, cluster.getOwners(KEY).toArray(SimulatedNode[]::new));
+    restartOwners(cluster.getDecisionOwners(call.id()));
+
+    assertThat(resolveOutcome(call.id())).isIn(Outcome.COMMITTED, Outcome.EXPIRED);
   }
 
   private void loseOwnersAndRecover(List<SimulatedNode> owners) {
@@ -465,6 +557,51 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
     assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "7");
+  }
+
+  /**
+   * The backups equal the stores of {@link #keepsCarriedCommitWhoseWriteIsInAllMovedStores}. An
+   * earlier release then abandons the attempt, as it did once the coordinator had renounced it.
+   */
+  @Test
+  @ExpectedToFail(value = "restored-copy-revives-refused-id", withExceptions = KnownBugError.class)
+  void expiresIdThatWasRenouncedAfterBackupOfAllAcceptsAndWrites() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient proposer = addClient();
+    CarriedProposal.replaceNextProposal(cluster);
+    List<Envelope> proposals = watchMessages(Messages.REGISTER_REQUEST);
+    Call call = startCommit(createBlindPut("7"));
+    waitUntil(() -> cluster.getNodes().stream().allMatch(node -> hasOnlyAccepted(node, call.id())));
+    call.client().crash();
+    cluster.runFor(Duration.ofMillis(100));
+    var disks = cluster.getNodes().stream().map(SimulatedNode::captureDisk).toList();
+    RegisterRequest commit = proposals.get(0).message().getRegisterRequest();
+    RegisterRequest.Builder abandon =
+        commit.toBuilder()
+            .setBallot(Ballots.createBallotAbove(Ballots.FIRST_RECOVERY, cluster.createRandom()))
+            .setProposal(
+                Proposal.newBuilder()
+                    .setDecision(Records.ABANDON)
+                    .setPromiseEpoch(commit.getEpoch()));
+    for (SimulatedNode node : cluster.getNodes()) {
+      proposer
+          .getSession()
+          .getContext()
+          .send(node.getHost().getPeer(), Message.newBuilder().setRegisterRequest(abandon));
+    }
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    for (int index = 0; index < disks.size(); index++) {
+      cluster.getNodes().get(index).restoreFiles(disks.get(index));
+    }
+    runSeconds(1);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(30);
+
+    recoverShards();
+
+    Outcome outcome = resolveOutcome(call.id());
+    KnownBugError.throwIf(outcome == Outcome.COMMITTED);
+    assertThat(outcome).isEqualTo(Outcome.EXPIRED);
   }
 
   /**
