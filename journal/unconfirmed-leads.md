@@ -82,5 +82,4 @@ All are from reading the code.
 ## From tests of delegates and adoptions
 
 - A delegate draws its ID at the depth of its deepest known route. If the member's receipt is then in another shard, a loss of the delegate's decision shard keeps the member's ID unsettled. By reading.
-- On an adopted network that its comparison keeps closed, plain `recover` says "nothing to revive". `status` names the right command.
 - A TypeScript commit that every gateway refuses for its host is `unknown` without a message. By reading.

@@ -21,6 +21,7 @@ import org.quorate.client.revival.RevivalSettlement;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.ReviveReply;
 
 /**
@@ -39,6 +40,14 @@ record ShardRevival(
     PrintWriter output,
     PrintWriter errors) {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private static final String IMPORT_WAIT =
+      "stays closed until a full export is imported, or 'quorate recover --invite FILE --open'";
+
+  private static final String ADOPTION_CHECK =
+      "the adopted shards stay closed until their copies agree on every commit. If 'quorate status'"
+          + " says that the stores are from different times, adopt other copies, or accept the half"
+          + " applied transactions with 'quorate recover --invite FILE --open'";
 
   private static final String LOSSES =
       """
@@ -75,7 +84,13 @@ record ShardRevival(
           throw new IOException(
               "shard " + TextForms.formatShard(selectedShard) + " has a quorum and is not revived");
         }
+        if (awaitsAdoptionCheck(status)) {
+          throw new IOException("every shard has a quorum, but " + ADOPTION_CHECK);
+        }
         output.println("every shard has a quorum; nothing to revive");
+        if (status.findClosedConfigurations().stream().anyMatch(Configuration::getAwaitsImport)) {
+          output.println("a shard that was created empty " + IMPORT_WAIT);
+        }
         return;
       }
 
@@ -92,6 +107,9 @@ record ShardRevival(
         LongPredicate isApproved =
             shard -> mergedShards.contains(shard) || closedShards.contains(shard);
         failures.addAll(settleShards(client, mergedShards, isApproved));
+        if (awaitsAdoptionCheck(client.getNetworkStatus())) {
+          output.println(ADOPTION_CHECK);
+        }
       }
       if (!failures.isEmpty()) {
         throw new IOException("not revived:\n" + String.join("\n", failures));
@@ -112,6 +130,11 @@ record ShardRevival(
       }
       ShardOpening.openShards(client, output::println);
     }
+  }
+
+  private static boolean awaitsAdoptionCheck(NetworkStatus status) {
+    return status.findClosedConfigurations().stream()
+        .anyMatch(Configuration::getAwaitsAdoptionCheck);
   }
 
   private boolean isSelected(long shard) {
@@ -202,8 +225,7 @@ record ShardRevival(
         mergedShards.add(plan.getShard());
         output.println("merged " + formatName(plan));
         if (plan.configuration().getAwaitsImport()) {
-          output.println(
-              "  it stays closed until a full export is imported, or 'quorate recover --invite FILE --open'");
+          output.println("  it " + IMPORT_WAIT);
         }
       } else {
         failures.add(formatName(plan) + ": " + failure);

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.status.ConflictingBranch;
@@ -34,6 +35,7 @@ import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Fence;
 import org.quorate.protocol.wire.PendingRevival;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
 
@@ -212,6 +214,7 @@ public record RevivalPlan(
             .setPendingRevival(createPendingRevival(status, holders, shard, lostRoute))
             .addIncarnations(requireNonNull(owner.reply()).getNode().getIncarnation());
     long latestEpoch = 0;
+    long adoptedRevivalMillis = 0;
     for (NodeStatus holder : holders) {
       List<StatusReply.Role> roles = new ArrayList<>(findRoles(holder, shard));
       if (generation >= 0) {
@@ -227,6 +230,12 @@ public record RevivalPlan(
               .addAllFormerOwners(FormerOwners.listFormerOwners(held, configuration.getRoute()));
           copyFloors(held.getRoute(), configuration);
         }
+        adoptedRevivalMillis =
+            Math.max(
+                adoptedRevivalMillis,
+                held.hasAdoptedRevivalMillis()
+                    ? held.getAdoptedRevivalMillis()
+                    : held.getRevivalMillis());
         // A watermark of 0 is not kept, because the holder may have missed an import.
         long importMillis = held.getRoute().getImportWatermarkMillis();
         if (importMillis > configuration.getRoute().getImportWatermarkMillis()) {
@@ -243,6 +252,9 @@ public record RevivalPlan(
                 Math.max(
                     configuration.getDeleteWatermarkMillis(), held.getDeleteWatermarkMillis()));
       }
+    }
+    if (generation >= 0 && shard != Shards.ROOT && precedesAdoptionCheck(status)) {
+      configuration.setAwaitsAdoptionCheck(true).setAdoptedRevivalMillis(adoptedRevivalMillis);
     }
     if (lostRoute != null && generation < 0) {
       // An import then keeps only each version's distance from these floors.
@@ -276,6 +288,20 @@ public record RevivalPlan(
         ImmutableList.copyOf(Lists.transform(diverged, NodeStatus::peer)),
         roleGeneration < 0 && !usesOrphan && generation >= 0,
         generation >= 0 || !status.shards().isEmpty());
+  }
+
+  /** Returns whether the network is adopted, and none of its shards has opened since. */
+  private static boolean precedesAdoptionCheck(NetworkStatus status) {
+    List<StatusReply.Role> roles =
+        status.nodes().stream()
+            .flatMap(node -> node.getRoles().stream())
+            .collect(toImmutableList());
+    Predicate<StatusReply.Role> isUnchecked =
+        role -> role.getAdopted() || role.getConfiguration().getAwaitsAdoptionCheck();
+    return roles.stream().anyMatch(isUnchecked)
+        && roles.stream()
+            .filter(role -> role.getPhase() == RolePhase.ROLE_ACTIVE)
+            .allMatch(isUnchecked);
   }
 
   private static void copyFloors(Route source, Configuration.Builder configuration) {

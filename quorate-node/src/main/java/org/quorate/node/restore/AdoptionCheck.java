@@ -2,12 +2,18 @@ package org.quorate.node.restore;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.Region;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.AdoptionPageReply;
@@ -87,7 +93,10 @@ public final class AdoptionCheck {
   private Iterable<Replica> listClosedReplicas() {
     return Iterables.filter(
         context.replicas().getReplicas(),
-        replica -> replica.isActive() && replica.getConfiguration().getAwaitsAdoptionCheck());
+        replica ->
+            replica.isActive()
+                && replica.getConfiguration().getAwaitsAdoptionCheck()
+                && !replica.getConfiguration().hasPendingRevival());
   }
 
   private static boolean isFirstOwnerOfFirstShard(Replica replica) {
@@ -109,12 +118,7 @@ public final class AdoptionCheck {
     }
     ShardRoute route = context.peer().routes().findRoute(request.getStart());
     Runnable retry =
-        () -> {
-          context
-              .directory()
-              .resolveRoute(request.getStart(), route == null ? 0 : route.getEpoch(), () -> {});
-          context.peer().schedule(RETRY_MILLIS, () -> requestPage(request, callback));
-        };
+        () -> scheduleRetry(request.getStart(), route, () -> requestPage(request, callback));
     if (route == null) {
       retry.run();
       return;
@@ -134,6 +138,59 @@ public final class AdoptionCheck {
         });
   }
 
+  /**
+   * Passes the page of each owner of {@code position} that answers, and then their shard, once a
+   * quorum has answered. It never ends once an open shard has answered.
+   */
+  private void requestLatestCommits(
+      long position, Consumer<AdoptionPageReply> callback, LongConsumer onEnd) {
+    if (mayOpen) {
+      return;
+    }
+    ShardRoute route = context.peer().routes().findRoute(position);
+    Runnable retry =
+        () -> scheduleRetry(position, route, () -> requestLatestCommits(position, callback, onEnd));
+    if (route == null) {
+      retry.run();
+      return;
+    }
+    AdoptionPageRequest request =
+        AdoptionPageRequest.newBuilder()
+            .setStart(position)
+            .setEnd(position)
+            .setListsLatestCommits(true)
+            .build();
+    List<Boolean> results = new ArrayList<>();
+    for (Peer owner : route.owners()) {
+      context.call(
+          owner,
+          Message.newBuilder().setAdoptionPageRequest(request),
+          REQUEST_TIMEOUT_MILLIS,
+          reply -> {
+            boolean isValid =
+                reply != null && reply.getAdoptionPageReply().getShard() == route.getShard();
+            if (reply != null) {
+              mayOpen |= isValid && reply.getAdoptionPageReply().getIsOpen();
+              callback.accept(reply.getAdoptionPageReply());
+            }
+            results.add(isValid);
+            if (results.size() < route.owners().size()) {
+              return;
+            }
+            if (Collections.frequency(results, true) >= Shards.getQuorumSize(results.size())) {
+              onEnd.accept(route.getShard());
+            } else {
+              retry.run();
+            }
+          });
+    }
+  }
+
+  private void scheduleRetry(long position, @Nullable ShardRoute route, Runnable retry) {
+    context.directory().resolveRoute(position, route == null ? 0 : route.getEpoch(), () -> {});
+    context.peer().schedule(RETRY_MILLIS, retry);
+  }
+
   private static boolean isValidPage(AdoptionPageRequest request, AdoptionPageReply page) {
     return Shards.isValid(page.getShard())
         && Shards.containsPosition(page.getShard(), request.getStart())
@@ -142,7 +199,7 @@ public final class AdoptionCheck {
             || page.getCoveredEnd() > request.getStart());
   }
 
-  /** One pass over the writes of all shards, and then one over their receipts. */
+  /** One pass over the writes of all shards, one over their owners, and one over the receipts. */
   private final class Comparison {
     private final CommitComparison commits = new CommitComparison();
     private int pendingRangeCount;
@@ -199,9 +256,23 @@ public final class AdoptionCheck {
       }
     }
 
+    /** Any owner may be the only one that has applied a commit and is still an owner. */
+    private void readLatestCommits(long start, long end) {
+      if (start < end) {
+        requestLatestCommits(
+            start,
+            commits::addLatestCommits,
+            shard -> readLatestCommits(Shards.getEnd(shard), end));
+      } else if (--pendingRangeCount == 0) {
+        readRanges(Region.RECORD_PERIOD + 1);
+      }
+    }
+
     private void endPass(boolean hasReadWrites) {
       if (hasReadWrites && !hasUndecidedWrite) {
-        readRanges(Region.RECORD_PERIOD + 1);
+        List<Long> shards = commits.listShards();
+        pendingRangeCount = shards.size();
+        shards.forEach(shard -> readLatestCommits(Shards.getStart(shard), Shards.getEnd(shard)));
         return;
       }
       if (!hasUndecidedWrite) {

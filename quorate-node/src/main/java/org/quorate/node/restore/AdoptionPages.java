@@ -53,7 +53,9 @@ public final class AdoptionPages {
         request.getPeriod());
     AdoptionPages page = new AdoptionPages(context);
     Replica replica = context.replicas().findActiveReplica(request.getStart());
-    if (replica != null && replica.getMissingOutcomes() == null) {
+    if (replica != null
+        && replica.getMissingOutcomes() == null
+        && !replica.getConfiguration().hasPendingRevival()) {
       page.readPage(replica, request);
     }
     context
@@ -66,8 +68,14 @@ public final class AdoptionPages {
     reply
         .setShard(replica.getShard())
         .setIsOpen(!configuration.getAwaitsAdoptionCheck())
-        .setRevivalMillis(configuration.getRevivalMillis())
+        .setRevivalMillis(
+            configuration.hasAdoptedRevivalMillis()
+                ? configuration.getAdoptedRevivalMillis()
+                : configuration.getRevivalMillis())
         .setDeleteWatermarkMillis(configuration.getDeleteWatermarkMillis());
+    if (request.getListsLatestCommits()) {
+      reply.putAllLatestCommitTimestamps(context.rows().getLatestCommits().getTimestamps());
+    }
     if (reply.getIsOpen() || request.getStart() == request.getEnd()) {
       return;
     }

@@ -1,11 +1,14 @@
 package org.quorate.node.restore;
 
+import com.google.common.collect.ImmutableList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import org.quorate.node.state.LatestCommits;
 import org.quorate.protocol.WritePrefixes;
 import org.quorate.protocol.wire.AdoptionPageReply;
 
@@ -22,6 +25,7 @@ final class CommitComparison {
   private static final long MARGIN_MICROS = TimeUnit.MINUTES.toMicros(5);
 
   private final long[] timestampsByPrefix = new long[WritePrefixes.PREFIX_COUNT];
+  private final long[] latestTimestampsByRange = new long[LatestCommits.RANGE_COUNT];
   private final Map<Long, Long> timestampsByShard = new HashMap<>();
 
   /** The latest timestamps of writes for which no receipt has been added. */
@@ -44,7 +48,23 @@ final class CommitComparison {
     }
   }
 
-  /** Requires that the writes of all shards have been added. */
+  /** Adds the {@link LatestCommits} of one node. */
+  void addLatestCommits(AdoptionPageReply page) {
+    for (int index = 0; index < latestTimestampsByRange.length; index++) {
+      long timestamp = page.getLatestCommitTimestampsOrDefault(index, 0);
+      if (timestamp > latestTimestampsByRange[index]) {
+        latestTimestampsByRange[index] = timestamp;
+        unmatchedTimestamps.add(timestamp);
+      }
+    }
+  }
+
+  /** Returns the shards of the pages so far. */
+  List<Long> listShards() {
+    return ImmutableList.sortedCopyOf(timestampsByShard.keySet());
+  }
+
+  /** Requires that the writes and the latest commits of all shards have been added. */
   void addReceipts(AdoptionPageReply page) {
     addShard(page);
     for (AdoptionPageReply.Entry receipt : page.getEntriesList()) {

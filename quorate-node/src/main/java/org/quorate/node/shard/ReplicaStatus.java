@@ -41,6 +41,7 @@ record ReplicaStatus(
               .setPhase(replica.getPhase())
               .setActivated(replica.getStored().getActivated())
               .setMayHaveDiverged(context.replicas().getForks().mayHaveDivergedRows(replica))
+              .setAdopted(context.lineage().isAdopted(replica.getNamedIncarnation()))
               .setUnwritable(!context.availability().isWritable())
               .setLacksOutcomes(replica.getMissingOutcomes() != null)
               .setReplaceable(isReplaceable(replica))

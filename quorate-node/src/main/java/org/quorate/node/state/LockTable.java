@@ -195,6 +195,13 @@ public final class LockTable {
     RecordLock lock = row.getLock(attemptId);
     long timestamp = decision.getCommitTimestamp();
     Record record = row.getRecord();
+    if (Records.isCommit(decision)
+        && lock != null
+        && lock.hasChange()
+        && !Keys.isReceiptKey(row.key)) {
+      rows.getLatestCommits()
+          .addCommit(rows.getPosition(Keys.getReceiptKey(lock.getTransactionId())), timestamp);
+    }
     if (!Records.isCommit(decision) || record.getTimestamp() >= timestamp) {
       removeLock(row, attemptId);
     } else if (lock == null || !lock.canApplyTo(record)) {

@@ -50,6 +50,7 @@ public final class RowStore {
   private final PinnedRows pinnedRows;
   private final RecordTable table;
   private final LockTable locks;
+  private final LatestCommits latestCommits;
   private final LargeRecordCache largeRecords;
   private final Map<ByteString, LiveRow> rowsByKey = new LinkedHashMap<>();
 
@@ -78,6 +79,7 @@ public final class RowStore {
     this.pinnedRows = new PinnedRows(environment, store, this);
     this.table = new RecordTable(store);
     this.largeRecords = new LargeRecordCache(table);
+    this.latestCommits = new LatestCommits(store);
     this.locks = new LockTable(environment, store, this);
     table.loadDigests();
     locks.loadLocks();
@@ -112,6 +114,10 @@ public final class RowStore {
 
   public ChangeLog getChangeLog() {
     return changeLog;
+  }
+
+  public LatestCommits getLatestCommits() {
+    return latestCommits;
   }
 
   public LockTable getLockTable() {

@@ -7,9 +7,11 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.WritePrefixes;
 import org.quorate.protocol.wire.AdoptionPageReply;
+import org.quorate.testing.KnownBugError;
 
 class CommitComparisonTest {
   private static final long LOW_SHARD = 0b10;
@@ -37,6 +39,17 @@ class CommitComparisonTest {
     comparison.addReceipts(createPage(LOW_SHARD, TIMESTAMP, LOW_SHARD, HIGH_SHARD).build());
 
     assertThat(comparison.findIncompleteCommit()).isEqualTo(TIMESTAMP);
+  }
+
+  /** The receipt lists no writes, and the copy of {@code LOW_SHARD} lacks one. */
+  @Test
+  @ExpectedToFail(value = "live-backup-half-applies", withExceptions = KnownBugError.class)
+  void findsCommitOfEarlierReleaseThatLacksWrite() {
+    addWrites(EARLIER_TIMESTAMP, TIMESTAMP);
+    comparison.addReceipts(createPage(LOW_SHARD, EARLIER_TIMESTAMP).build());
+    comparison.addReceipts(createPage(HIGH_SHARD, TIMESTAMP).build());
+
+    KnownBugError.throwIf(comparison.findIncompleteCommit() == 0);
   }
 
   @Test

@@ -10,15 +10,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
+import org.quorate.client.revival.RevivalReport;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.protocol.wire.StatusReply;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
@@ -38,13 +37,7 @@ class AdoptionCheckScenarioTest extends ShardedScenario {
   @EnumSource(EarlyCopy.class)
   void copiesFromDifferentTimesStayClosedUntilOperatorOpensThem(EarlyCopy early) {
     startShardedCluster(createSettings().withoutInvariantChecks());
-    Map<SimulatedNode, DiskImage> earlyImages =
-        captureDisks(
-            switch (early) {
-              case DEBIT -> keyOwners;
-              case CREDIT -> otherOwners;
-              case RECEIPT -> decisionOwners;
-            });
+    Map<SimulatedNode, DiskImage> earlyImages = captureDisks(getOwners(early));
     assertCommitted(startTransfer(addClient()));
     runSeconds(5);
 
@@ -70,7 +63,6 @@ class AdoptionCheckScenarioTest extends ShardedScenario {
 
   /** The receipt and the debit are lost, and the credit's record has a later timestamp. */
   @Test
-  @ExpectedToFail(value = "live-backup-half-applies", withExceptions = KnownBugError.class)
   void lostTransferWhoseCreditHasChangedAgainKeepsShardsClosed() {
     startShardedCluster(createSettings().withoutInvariantChecks());
     Map<SimulatedNode, DiskImage> earlyImages = captureDisks(keyOwners);
@@ -84,11 +76,38 @@ class AdoptionCheckScenarioTest extends ShardedScenario {
 
     adoptNetwork(earlyImages);
 
-    KnownBugError.throwIf(
-        !hasFailureWarning()
-            && cluster
-                .readRecords(List.of(KEY, otherKey))
-                .equals(Map.of(KEY, "10", otherKey, "10+3+1")));
+    assertThat(hasFailureWarning()).isTrue();
+    assertThat(addClient().startSnapshot(List.of(otherKey)).awaitResult()).isEmpty();
+  }
+
+  /** The revived shard has only the receipt of the transfer, or also one of its writes. */
+  @ParameterizedTest
+  @EnumSource(EarlyCopy.class)
+  void revivalKeepsCopiesFromDifferentTimesClosed(EarlyCopy revivedPart) {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    Map<SimulatedNode, DiskImage> earlyImages = captureDisks(otherOwners);
+    assertCommitted(startTransfer(addClient()));
+    runSeconds(5);
+
+    adoptAndReviveNetwork(earlyImages, getOwners(revivedPart).get(0));
+
+    assertThat(hasFailureWarning()).isTrue();
+    assertThat(addClient().startSnapshot(List.of(KEY)).awaitResult()).isEmpty();
+    openShards();
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "7");
+  }
+
+  @Test
+  void revivalOfCopiesFromOneTimeOpensWithoutOperator() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    assertCommitted(startTransfer(addClient()));
+    runSeconds(5);
+
+    adoptAndReviveNetwork(Map.of(), keyOwners.get(0));
+
+    assertThat(hasFailureWarning()).isFalse();
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
   }
 
   /** The owners of one shard stop under load, and all others later, with commits in flight. */
@@ -125,11 +144,34 @@ class AdoptionCheckScenarioTest extends ShardedScenario {
     return TransactionRequest.newBuilder().put(key, "0").build();
   }
 
-  private void adoptNetwork(Map<SimulatedNode, DiskImage> earlyImages) {
+  private List<SimulatedNode> getOwners(EarlyCopy part) {
+    return switch (part) {
+      case DEBIT -> keyOwners;
+      case CREDIT -> otherOwners;
+      case RECEIPT -> decisionOwners;
+    };
+  }
+
+  private void adoptStores(Map<SimulatedNode, DiskImage> earlyImages) {
     cluster.getNodes().forEach(SimulatedNode::crash);
     cluster.getClients().forEach(SimulatedClient::crash);
     earlyImages.forEach(SimulatedNode::restoreFiles);
     cluster.getNodes().forEach(SimulatedNode::adoptStore);
+  }
+
+  private void adoptAndReviveNetwork(
+      Map<SimulatedNode, DiskImage> earlyImages, SimulatedNode lostNode) {
+    adoptStores(earlyImages);
+    cluster.getNodes().stream().filter(node -> node != lostNode).forEach(SimulatedNode::start);
+    runSeconds(30);
+    RevivalReport report = addClient().startRecovery().awaitResult();
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.openedShards()).isNotEmpty();
+    waitUntil(() -> hasFailureWarning() || listClosedConfigurations().isEmpty());
+  }
+
+  private void adoptNetwork(Map<SimulatedNode, DiskImage> earlyImages) {
+    adoptStores(earlyImages);
     cluster.getNodes().forEach(SimulatedNode::start);
     waitUntil(() -> !listClosedConfigurations().isEmpty());
     waitUntil(() -> hasFailureWarning() || listClosedConfigurations().isEmpty());
@@ -137,12 +179,14 @@ class AdoptionCheckScenarioTest extends ShardedScenario {
 
   private boolean hasFailureWarning() {
     return cluster.getNodes().stream()
+        .filter(SimulatedNode::isRunning)
         .flatMap(node -> node.getStatus().getWarningsList().stream())
         .anyMatch(warning -> warning.startsWith(FAILURE) && warning.contains("--open"));
   }
 
   private List<Configuration> listClosedConfigurations() {
     return cluster.getNodes().stream()
+        .filter(SimulatedNode::isRunning)
         .flatMap(node -> node.getStatus().getRolesList().stream())
         .map(StatusReply.Role::getConfiguration)
         .filter(Configuration::getAwaitsAdoptionCheck)

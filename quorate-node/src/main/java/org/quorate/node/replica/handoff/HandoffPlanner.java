@@ -533,7 +533,8 @@ public final class HandoffPlanner {
       configuration
           .setAwaitsImport(
               configuration.getAwaitsImport() && configuration.getAwaitsAdoptionCheck())
-          .setAwaitsAdoptionCheck(false);
+          .setAwaitsAdoptionCheck(false)
+          .clearAdoptedRevivalMillis();
     }
     if (replica.getHandoff().isRevivalStepRequested()) {
       RevivalCompletion.advanceSuccessor(route, configuration);

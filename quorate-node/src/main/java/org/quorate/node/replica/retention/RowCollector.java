@@ -249,6 +249,7 @@ public final class RowCollector {
         if (!archive.archiveRecords(kind, records.subList(start, end))) {
           return false;
         }
+        context.rows().getLatestCommits().clearTimestamps();
         context.peer().environment().counters().add("records_archived", end - start);
         start = end;
         byteCount = 0;
