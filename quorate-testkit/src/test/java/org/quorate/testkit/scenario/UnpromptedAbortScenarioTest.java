@@ -11,8 +11,10 @@ import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.Messages.matchVote;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -44,6 +46,10 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
               .getProposal()
               .getLearner()
               .equals(envelope.recipient().getPeer().encode());
+  private static final Predicate<Envelope> QUERY_OR_RECOVERY =
+      FROM_NODE
+          .and(OUTCOME_REQUEST)
+          .or(Messages.REGISTER_REQUEST.and(Messages.BALLOT_ZERO.negate()));
   private static final int ORPHAN_COUNT = 20;
 
   private final List<Call> orphans = new ArrayList<>();
@@ -89,16 +95,40 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
     assertAllAborted();
   }
 
+  /** An abort names the nearest owner as its learner, although that one may have failed. */
+  @Test
+  void storesAbortWithoutRecoveryIfItsLearnerIsSilent() {
+    startOrphans();
+    runSeconds(10);
+    Map<Long, ByteString> learnersByAttemptId = new HashMap<>();
+    dropMessages(
+        envelope -> {
+          Message message = envelope.message();
+          if (message.hasLockRequest()) {
+            learnersByAttemptId.put(
+                message.getLockRequest().getAttemptId(), message.getLockRequest().getLearner());
+          }
+          return message.hasOutcomeAnnouncement()
+              && envelope
+                  .recipient()
+                  .getPeer()
+                  .encode()
+                  .equals(learnersByAttemptId.get(message.getOutcomeAnnouncement().getAttemptId()));
+        });
+    dropMessages(QUERY_OR_RECOVERY.or(matchMessage(Message::hasRegisterCopy)));
+    runSeconds(SETTLE_BOUND.toSeconds() - 10);
+
+    assertThat(learnersByAttemptId).hasSizeGreaterThanOrEqualTo(ORPHAN_COUNT);
+    assertAllAborted();
+  }
+
   /** Without queries and recoveries, only the copies of the accepts can prompt an announcement. */
   @Test
   void learnerAnnouncesAbortWhoseProposalItHasMissed() {
     startOrphans();
     runSeconds(10);
     List<Envelope> proposals = watchMessages(PROPOSAL_TO_LEARNER);
-    dropMessages(
-        PROPOSAL_TO_LEARNER
-            .or(FROM_NODE.and(OUTCOME_REQUEST))
-            .or(Messages.REGISTER_REQUEST.and(Messages.BALLOT_ZERO.negate())));
+    dropMessages(PROPOSAL_TO_LEARNER.or(QUERY_OR_RECOVERY));
     List<Envelope> announcements = watchMessages(matchMessage(Message::hasOutcomeAnnouncement));
     runSeconds(SETTLE_BOUND.toSeconds() - 10);
 

@@ -460,18 +460,9 @@ public final class Attempt implements RegisterCall.Listener {
       boolean isCommit = Records.isCommit(outcome.getDecision());
       Set<ByteString> keys =
           isCommit ? requireNonNull(writes).getWriteSet().getVotedKeys() : requestedKeys;
-      if (Records.commitsTransaction(outcome.getDecision())) {
-        // If the learner is lost, a revival needs a survivor with the COMMIT.
-        announceOutcome(outcome, Sets.union(keys, ImmutableSet.of(receiptKey)));
-      } else {
-        announceOutcome(outcome, keys);
-        if (isCommit && context.isWideArea() && !owners.getLearner().isEmpty()) {
-          // After a loss burst the learner would have to recover the attempt.
-          context.send(
-              Peer.decode(owners.getLearner()),
-              Message.newBuilder().setOutcomeAnnouncement(createAnnouncement(outcome)));
-        }
-      }
+      // If the learner is lost, a revival needs a survivor with the COMMIT, and an aborted receipt
+      // would wait for a recovery.
+      announceOutcome(outcome, isCommit ? Sets.union(keys, ImmutableSet.of(receiptKey)) : keys);
     }
     listener.handleOutcome(outcome, failure);
   }
