@@ -1,33 +1,27 @@
-# IDs settle late after a regional outage
+# IDs settled late after a regional outage
 
 **Found by** the benchmark profile `regional` on 400 nodes.
 
-**How it showed.** There were 87 violations and 10,502 remaining locks, and 70% of the bookings committed
-after the kill. [Regional faults](../regional-faults.md) has the changes since then, after which a run on 400
-nodes had one violation.
+**How it showed.** The first run had 87 violations and 10,502 remaining locks. After [several changes](../regional-faults.md), 1 of 311,359 IDs still settled late, for no known reason.
+Runs on idle processors never showed it. It returned once on 50 real nodes whose processors were saturated, where the killed nodes took 45 s to start again.
 
-**Cause.** That of the remaining violation is unknown. [Recoveries that wait for a lost
-shard](dead-shard-starves-recovery.md) and [a backlog of aborts](declines-delay-settlement.md) delay
-outcomes in the same way, but neither was shown to be its cause.
+**Cause,** from simulated traces of a long kill on overloaded nodes. An owner that aborts a silent ID names the nearest decision owner as the learner, and a failed owner keeps its last round trip.
+The quorum accepted the abort, and its coordinator told only that learner. Nobody stored the receipt until a recovery had found the outcome again, which took about 10 s in the windows of overloaded owners.
+All three late IDs that were traced had an accepted abort without an announcement. The run on 400 nodes left no trace, so its one ID may have had another cause.
 
-**Partly fixed** by those changes, and by [a limit on orphans](orphans-exceed-settlement-capacity.md). It has not run on 400
-nodes since. These runs of 240 s had 8 cores for all nodes and clients, which other jobs also used:
+**Fix.** The coordinator announces an aborted receipt to every decision owner, as it does any other commit. That deletes a special case.
 
-| Build | Profile, scale | Late settlements | Locks left | Remark |
-|---|---|---|---|---|
-| acc9f95 | `regional`, 0.05 | 0 | 0 | The cores were saturated throughout: 30% committed, and the kill took only 3 nodes |
-| Without the report of released attempts | A kill of 40%, 0.025 | 9 | 0 | See [the failed attempt](dead-shard-locks-healthy-records.md) |
-| With the changes of 84a4d9fc | A kill of 40%, 0.025 | 0 | 0 | 6 of 11 shards lost their quorum; calls were refused for about 20 s after they returned |
-| The same | `regional`, 0.025 | 0 | 0 | The kill took 2 nodes |
+The table has one run each: `simulate --scale 0.02 --duration 90s --warm-up 10s --seed 1` of `standard` with a kill of 30% from second 10 for 70 s.
 
-`hot-record --guarded --scale 0.01` had no violation on acc9f95 or with those changes. Both refused about a third of the bookings.
+| `--cpu-slowdown` | Late IDs before | After | Slowest settlement after, s |
+|---|---|---|---|
+| 12 | 0 | 0 | 22.5 |
+| 20 | 5 | 0 | 22.9 |
+| 30 | 36 | 0 | 26.1 |
 
-In the simulator at 9f64addc, one run of 240 s with the partition and a kill of 40% of 50 nodes had no violation in 39,199 transactions, and left no lock.
-Runs of `regional` on 100 and 400 nodes were stopped unfinished.
+**Cost.** Six more messages for each aborted ID. The share of answered bookings in those runs did not fall at slowdowns of 12 and 20.
 
-**Test.** `SettlementReportTest` runs a kill and a partition on 20 simulated nodes. No test shows the violations on 400 nodes.
+**Test.** `UnpromptedAbortScenarioTest#storesAbortWithoutRecoveryIfItsLearnerIsSilent`, and its mutation.
 
-At 604dcfdf, one simulated `regional` on 400 nodes at `--scale 0.03` had no violation and left no lock. That is 7.5% of the load of the failed run.
-At 41e12a85, a simulated partition and a kill of 9 of 20 nodes, at a CPU slowdown of 10, had no violation in 14,448 transactions and left no lock. That took 4 minutes, so no test searches seeds.
-
-**Open conditions.** When a quarter of 400 nodes failed, an ID settled late: 1 of 311,359. The cause is not known.
+**Earlier attempts to reproduce it** had too little load or too short an outage: `regional` on 25 and 50 real nodes, whose kills took 2 or 3 nodes, 400 simulated nodes at 7.5% of the load, and a kill of 9 of 20 at a slowdown of 10.
+[Recoveries that wait for a lost shard](dead-shard-starves-recovery.md), [a backlog of aborts](declines-delay-settlement.md) and [of orphans](orphans-exceed-settlement-capacity.md) were fixed on the way.

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionId;
+import org.quorate.protocol.wire.LockRequest;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 
 /** One of three owners fails while it aborts IDs, so that each later step needs both others. */
@@ -19,6 +21,32 @@ class FailedResolverScenarioTest extends Scenario {
   @Test
   void settlesEveryIdOnSlowLossyLinks() {
     LongStream.rangeClosed(1, 8).forEach(this::verifySettlement);
+  }
+
+  /** A wait for the learner would add two recovery delays to the one that detects its silence. */
+  @Test
+  void recoversAbortWithoutWaitingForItsFailedResolver() {
+    LinkModel links = LinkModel.createUniform(Duration.ofMillis(240), Duration.ofMillis(300));
+    startCluster(3, createSettings().withLinks(links));
+    SimulatedClient client = addClient();
+    startTransaction(
+        client, transaction -> transaction.read(List.of(KEY), records -> {}, () -> {}));
+    runSeconds(1);
+    client.crash();
+    Envelope abort =
+        awaitMessage(
+            Messages.FROM_NODE
+                .and(Messages.LOCK_REQUEST)
+                .and(envelope -> envelope.sender() != envelope.recipient()));
+    LockRequest request = abort.message().getLockRequest();
+    assertThat(request.getLearner()).isEqualTo(abort.sender().getPeer().encode());
+    findNode(abort.sender()).crash();
+    List<Envelope> recoveries =
+        watchMessages(Messages.REGISTER_REQUEST.and(Messages.BALLOT_ZERO.negate()));
+
+    cluster.runFor(Duration.ofMillis(3L * request.getRecoveryDelayMillis()));
+
+    assertThat(recoveries).isNotEmpty();
   }
 
   private void verifySettlement(long seed) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.Outcome;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.ConflictReport;
@@ -164,6 +165,28 @@ class RivalResumptionScenarioTest extends ConflictScenario {
 
     assertThat(replies).anyMatch(Messages.VOTES.or(Messages.OUTCOME));
     assertThat(replies.stream().anyMatch(Messages.matchVote(Vote.Kind.LATE))).isEqualTo(!keepsFork);
+  }
+
+  /** A node that is an owner in both branches gets the announcements of the fork's clients. */
+  @Test
+  void idOfDiscardedBranchIsNotCommittedAfterItsAnnouncementToKeptBranch() {
+    growNetworkAndCommit(5);
+    startFork(nodeA, nodeB, 0);
+    Call call = startCommit(forkClient, createBlindPut("late"));
+    Message announcement =
+        awaitMessage(Messages.ANNOUNCEMENT.and(Messages.matchSenders(forkClient))).message();
+    assertCommitted(call);
+    SimulatedClient client = addClientOf(nodeC);
+    sendMessage(client, realNodes, announcement.toBuilder());
+    runSeconds(1);
+    assertCommitted(startCommit(client, createBlindPut("bob")));
+
+    removeNetworkFaults();
+    runSeconds(30);
+    keepBranchOf(nodeC);
+
+    assertOneChainServes("bob");
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
   }
 
   @ParameterizedTest

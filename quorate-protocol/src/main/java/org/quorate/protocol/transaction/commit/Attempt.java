@@ -22,6 +22,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
@@ -462,12 +463,29 @@ public final class Attempt implements RegisterCall.Listener {
           isCommit ? requireNonNull(writes).getWriteSet().getVotedKeys() : requestedKeys;
       // If the learner is lost, a revival needs a survivor with the COMMIT, and an aborted receipt
       // would wait for a recovery.
-      announceOutcome(outcome, isCommit ? Sets.union(keys, ImmutableSet.of(receiptKey)) : keys);
+      announceOutcome(
+          outcome,
+          isCommit ? Sets.union(keys, ImmutableSet.of(receiptKey)) : keys,
+          findDecisionOrigin());
     }
     listener.handleOutcome(outcome, failure);
   }
 
-  private void announceOutcome(AttemptOutcome outcome, Set<ByteString> keys) {
+  /** An outcome without a proof is from an owner that the cached route does not replace. */
+  private @Nullable QuorumOrigin findDecisionOrigin() {
+    QuorumOrigin proven = proof.findDecisionOrigin();
+    ShardRoute route = context.routes().findRoute(context.routes().computePosition(receiptKey));
+    return proven != null || route == null ? proven : route.getId().toOrigin();
+  }
+
+  /**
+   * Sends {@code outcome} to the owners of {@code keys}.
+   *
+   * @param origin the configuration that has decided, so that an owner on another branch ignores
+   *     the outcome (R7). Null for a release, which holds on every branch.
+   */
+  private void announceOutcome(
+      AttemptOutcome outcome, Set<ByteString> keys, @Nullable QuorumOrigin origin) {
     Map<Peer, AttemptOutcome.Builder> outcomesByOwner = new LinkedHashMap<>();
     for (ByteString key : keys) {
       AttemptOutcome.Entry entry =
@@ -484,9 +502,13 @@ public final class Attempt implements RegisterCall.Listener {
             .addEntries(entry);
       }
     }
+    Message.Builder header = Message.newBuilder();
+    if (origin != null) {
+      header.setOutcomeOrigin(origin);
+    }
     outcomesByOwner.forEach(
         (owner, addressed) ->
-            context.send(owner, Message.newBuilder().setOutcomeAnnouncement(addressed)));
+            context.send(owner, header.clone().setOutcomeAnnouncement(addressed)));
   }
 
   private AttemptOutcome createOutcome(Decision decision) {
@@ -532,7 +554,7 @@ public final class Attempt implements RegisterCall.Listener {
             .build();
     // An owner whose grant is still on its way asks the decision owners, who then settle the ID.
     if (failure.kind() != Kind.SHED || owners.hasVoter()) {
-      announceOutcome(outcome, requestedKeys);
+      announceOutcome(outcome, requestedKeys, /* origin= */ null);
     }
     reportNextStep();
     return outcome;

@@ -6,6 +6,7 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Records;
@@ -69,6 +70,14 @@ public final class OutcomeProof {
       return isUnanimouslyEmpty ? Records.ABANDON : null;
     }
     return chosen.getRegister().getAccepted();
+  }
+
+  /** Returns the configuration whose replies prove {@link #findDecision}, or null. */
+  public @Nullable QuorumOrigin findDecisionOrigin() {
+    if (chosen == null) {
+      return isUnanimouslyEmpty ? getPromiseOrigin() : null;
+    }
+    return ConfigurationId.fromVoter(chosen.getVoter()).toOrigin();
   }
 
   /** Returns the epoch in which a quorum has promised recovery with nothing accepted, or null. */
