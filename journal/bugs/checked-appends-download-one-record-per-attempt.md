@@ -1,6 +1,6 @@
 # Version-checked appends downloaded about one record in each attempt
 
-**Narrowed** to members. Found by an independent, model-run test, on idle nodes with 50 to 300 ms of delay and 1% loss.
+**Fixed.** Found by an independent, model-run test, on idle nodes with 50 to 300 ms of delay and 1% loss.
 
 **How it showed.** One request appended 2 bytes to each of several ledgers of 250 KB, and expected their versions. It was refused as `unavailable`: 4 of 4 calls
 with 20 ledgers on 7 nodes, and 3 of 4 with 8 on 3 nodes. With a long timeout 32 ledgers took 143 s, and a member's call still failed.
@@ -22,9 +22,12 @@ A member also downloaded every value before it found that it had to delegate.
 **Limit.** The values still cross the links whole, so megabytes of them need a longer timeout there.
 [A lock with only the suffix](checked-appends-exceed-lock-limits.md) would avoid that.
 
-**What remains.** A delegate has 12 s for a step, and a member replaces an unavailable delegate only once. If the owners need longer than both to exchange the values,
-the member is refused with any timeout. The simulator shows that with 6 MiB and `--bandwidth-limit` at 150 kB/s, and with some seeds at uplinks of 1 MB/s.
-The 12 s end a vanished member's delegation before its ID is aborted. The fix to try is a step that the member's polls extend.
+**A third cause.** A delegate had 12 s for a step, and a member replaces an unavailable delegate only once. If the owners needed longer than both to exchange the values,
+the member was refused with any timeout. A member's poll now restarts the 12 s, up to its own timeout, while the delegate uploads values or has read over 1 MiB.
+It does so only while no record is locked, so no lock lasts longer than before. A poll that arrives after the 12 s, or after a suspend, extends nothing.
+
+**Cost.** A member that keeps polling keeps its part of a delegate's memory for as long as the transfer advances. A slow delegate is no longer replaced after 12 s. This part was not run on real nodes.
 
 **Tests.** `CheckedAppendScenarioTest`: `downloadsEachLedgerAboutOnceOverSlowLinks`, whose first version made 144 downloads of 24 ledgers before the fix and 27 after it,
-`memberDelegatesBeforeItHasDownloadedEveryLedger` and `ownersKeepFirstValueUntilLongUploadEnds`. `memberCommitsWithLongTimeoutIfUploadOutlastsStepOfDelegate` is expected to fail.
+`memberDelegatesBeforeItHasDownloadedEveryLedger`, `ownersKeepFirstValueUntilLongUploadEnds` and `memberCommitsWithLongTimeoutIfUploadOutlastsStepOfDelegate`.
+`DelegationProgressScenarioTest`: `pollsExtendUploadOfDelegate`, `uploadOfDelegateEndsAfterLastPoll` and `pollDoesNotExtendUploadOfStoppedDelegate`.

@@ -18,6 +18,7 @@ because the attempt's own locks backlogged the store before its receipt. The fir
 A member's refusal names the delegate's budget for reads, which is then 4 MiB. So is an owner's cache of uploaded values. That run's ledgers were equal, so a third limit refused the administrator,
 probably the store's backlog. The smallest heap that takes all 12 MiB was not measured.
 Larger minimums would add at least 16 MiB to each node, whose buffers may already fill most of such a heap. A limit of 4 MiB for everybody would refuse transactions that commit today.
+A cache of 13 MiB alone was built: one node with `-Xmx64m` then refused 8 MB of such appends as overloaded.
 The fix to try is a reply that names the owner's capacity, so that the coordinator can refuse for good.
 
 **Not built.** A lock that holds only the suffix and the expected version would need no limit. An owner that lacks that version could not apply it,

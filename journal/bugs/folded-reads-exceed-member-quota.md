@@ -10,5 +10,6 @@ in a network that takes frequent appends to all of those ledgers.
 but not in `RequestCommit.mayExceedLockQuota`, which makes a member delegate.
 
 **Fix to try.** Count them there too. That was not built: the delegate's votes need the owners to have folded those versions, so it may only move the wait.
+The member would also release its locks first, so the appends that wait for them would make its reads stale. A lock that names the pending appends in place of the value would avoid both.
 
 **Test.** `MessageSizeScenarioTest#commitsFunctionOfMemberThatHasFoldedManyLargeRecords`, an expected failure.

@@ -18,7 +18,9 @@ its owner, and sent another. About half of the datagrams were dropped, also thos
 | 128 | Refused | 92 to 100 s |
 | 100 or 64 | Refused | Refused |
 
-**Failed attempt.** Starting at the first overdue piece of a majority, before it times out, also committed at 100 kbit/s. But it took 22 s at 1 Mbit/s, which exceeds the default timeout.
+**Failed attempts.** Starting at the first overdue piece of a majority, before it times out, also committed at 100 kbit/s. But it took 22 s at 1 Mbit/s, which exceeds the default timeout.
+Starting there only while the transport has 30 or 45 kB to send kept 13 s at 1 Mbit/s, but was refused at 64 kbit/s, and with 45 kB also at 128; one seed each.
+At 32 kbit/s the minimum windows for the first pieces alone send over three times the uplink's rate, so the renewal of the ID stalls.
 
 **What remains.** Up to three windows of pieces are in the transport before the first one times out. The fix to try is one congestion window for all connections of a host.
 

@@ -200,6 +200,9 @@ public final class DelegationService {
           if (call != null) {
             call.restartPollTimer();
           }
+          if (call != null && !isPastStartDeadline(request)) {
+            call.extendTransfer();
+          }
           sendState(request);
         }
       }

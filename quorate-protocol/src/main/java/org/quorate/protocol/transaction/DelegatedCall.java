@@ -70,6 +70,7 @@ public final class DelegatedCall implements TransactionBody {
   private @Nullable TransactionCall call;
   private @Nullable BodyExecution execution;
   private DelegatedStep step;
+  private long stepStartMillis;
   private Phase phase = Phase.QUEUED;
 
   /**
@@ -113,6 +114,7 @@ public final class DelegatedCall implements TransactionBody {
     this.coordinator = coordinator;
     this.listener = listener;
     this.step = firstStep;
+    this.stepStartMillis = context.getMonotonicMillis();
     this.clockOffsetMillis = computeClockOffsetMillis();
     this.executionNumber = firstStep.getExecutionNumber();
   }
@@ -125,7 +127,7 @@ public final class DelegatedCall implements TransactionBody {
             context,
             coordinator.createDelegateId(step.getMemberId()),
             /* isOnlyUse= */ true,
-            step.getTimeoutMillis(),
+            step.getTimeoutMillis(/* elapsedMillis= */ 0),
             this,
             result -> handleResult(result, admission.findRejection()));
     call.setAdmission(admission);
@@ -142,9 +144,10 @@ public final class DelegatedCall implements TransactionBody {
   public void startStep(DelegatedStep next) {
     endTimer.cancel();
     step = next;
+    stepStartMillis = context.getMonotonicMillis();
     clockOffsetMillis = computeClockOffsetMillis();
     phase = Phase.QUEUED;
-    requireNonNull(call).restartTimeout(next.getTimeoutMillis());
+    requireNonNull(call).restartTimeout(next.getTimeoutMillis(/* elapsedMillis= */ 0));
     restartPollTimer();
     runStep();
   }
@@ -154,6 +157,16 @@ public final class DelegatedCall implements TransactionBody {
     pollTimer.cancel();
     if (phase == Phase.QUEUED && step.getKind() == Kind.READ) {
       pollTimer = context.schedule(DelegatedStep.MAX_TIMEOUT_MILLIS, this::handleSilence);
+    }
+  }
+
+  /** Restarts the timeout of a request whose large values are in transfer, after a poll. */
+  public void extendTransfer() {
+    TransactionCall current = requireNonNull(call);
+    if (phase == Phase.SUBMITTED
+        && (current.getState() == CallState.UPLOADING
+            || sumValueBytes() > Limits.MAX_TRANSACTION_BYTES)) {
+      current.extendTimeout(step.getTimeoutMillis(context.getMonotonicMillis() - stepStartMillis));
     }
   }
 
@@ -329,7 +342,7 @@ public final class DelegatedCall implements TransactionBody {
       return true;
     }
     valueBytesByKey.merge(key, byteCount, Math::max);
-    long totalBytes = valueBytesByKey.values().stream().mapToLong(bytes -> bytes).sum();
+    long totalBytes = sumValueBytes();
     if (totalBytes <= Limits.MAX_TRANSACTION_BYTES && listener.admitValueBytes((int) totalBytes)) {
       return true;
     }
@@ -337,6 +350,10 @@ public final class DelegatedCall implements TransactionBody {
     endTimer.cancel();
     endTimer = context.schedule(0, this::refuseLargeRead);
     return false;
+  }
+
+  private long sumValueBytes() {
+    return valueBytesByKey.values().stream().mapToLong(bytes -> bytes).sum();
   }
 
   private void refuseLargeRead() {

@@ -189,9 +189,9 @@ public final class DelegatedStep {
   }
 
   /** A READ cannot commit, so it keeps its position in a queue for as long as the member polls. */
-  long getTimeoutMillis() {
+  long getTimeoutMillis(long elapsedMillis) {
     long maxMillis = getKind() == Kind.READ ? Integer.MAX_VALUE : MAX_TIMEOUT_MILLIS;
-    return Longs.constrainToRange(header.getTimeoutMillis(), 0, maxMillis);
+    return Longs.constrainToRange(header.getTimeoutMillis() - elapsedMillis, 0, maxMillis);
   }
 
   long getMaxSilenceMillis() {

@@ -186,6 +186,21 @@ final class TransactionCall implements Attempt.Listener {
     scheduleDeadline();
   }
 
+  /**
+   * Like {@link #restartTimeout}, but only if that postpones a deadline that has not passed, and no
+   * record is locked. No lock then outlasts the longest {@code timeoutMillis}.
+   */
+  void extendTimeout(long timeoutMillis) {
+    long remainingMillis = deadlineMillis - context.getMonotonicMillis();
+    Attempt attempt = attempts.getOpenAttempt();
+    if (remainingMillis > 0
+        && timeoutMillis > remainingMillis
+        && !isRetryDeadlineExceeded
+        && (attempt == null || !attempt.hasRequestedRecord())) {
+      restartTimeout(timeoutMillis);
+    }
+  }
+
   void limitTimeout(long timeoutMillis) {
     if (timeoutMillis < deadlineMillis - context.getMonotonicMillis()) {
       delegation.setDeadlineMillis(context.getMonotonicMillis() + timeoutMillis);

@@ -12,13 +12,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.RefusalKind;
-import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.DatagramSettings;
@@ -102,18 +99,18 @@ class CheckedAppendScenarioTest extends MemberScenario {
 
   /** A delegate needs 40 s to send the values to another owner, and its step has 12 s. */
   @Test
-  @ExpectedToFail(
-      value = "checked-appends-download-one-record-per-attempt",
-      withExceptions = KnownBugError.class)
   void memberCommitsWithLongTimeoutIfUploadOutlastsStepOfDelegate() {
     SimulatedClient client = startSlowCluster(Caller.MEMBER_REQUEST, 12_500_000);
     cluster.getNodes().forEach(node -> node.getHost().limitBandwidth(150_000));
     cluster.getNodes().forEach(this::restartThroughHandoff);
 
-    Call call = startCheckedAppends(client);
+    assertCommitted(startCheckedAppends(client));
 
-    KnownBugError.throwIf(isRefused(call, RefusalReason.UNAVAILABLE));
-    assertCommitted(call);
+    assertThat(
+            client
+                .readSnapshot(keys)
+                .equals(Maps.toMap(keys, key -> createValue(2, createLedger(key) + "y"))))
+        .isTrue();
   }
 
   /** The first value is complete about a minute before the last one. */

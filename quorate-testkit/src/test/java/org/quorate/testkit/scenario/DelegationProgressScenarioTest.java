@@ -14,7 +14,9 @@ import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.protocol.wire.DelegationRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ValueOffer;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -131,6 +133,100 @@ final class DelegationProgressScenarioTest extends MemberScenario {
     runSeconds(30);
 
     verifyChanges(Map.of());
+  }
+
+  @Test
+  void pollsExtendUploadOfDelegate() {
+    startLendingCluster(3);
+    MessageRule offers = limitPieceRate();
+    Call call = startLargeAppend(addMemberWithLongTimeout());
+    runSeconds(40);
+
+    offers.remove();
+
+    assertCommitted(call);
+    verifyChanges(Map.of(HISTORY, "a" + LARGE_VALUE));
+  }
+
+  @Test
+  void uploadOfDelegateEndsAfterLastPoll() {
+    startLendingCluster(3);
+    dropMessages(Messages.matchMessage(Message::hasDelegationNotice));
+    MessageRule offers = limitPieceRate();
+    SimulatedClient ada = addMemberWithLongTimeout();
+    startLargeAppend(ada);
+    runSeconds(20);
+    ada.crash();
+    runSeconds(13);
+
+    offers.remove();
+    runSeconds(30);
+
+    verifyChanges(Map.of());
+  }
+
+  /** The last poll waits in the socket of the delegate. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pollDoesNotExtendUploadOfStoppedDelegate(boolean stopsClock) {
+    startLendingCluster(3);
+    dropMessages(Messages.matchMessage(Message::hasDelegationNotice));
+    MessageRule offers = limitPieceRate();
+    SimulatedClient ada = addMemberWithLongTimeout();
+    startLargeAppend(ada);
+    runSeconds(2);
+    MessageRule polls = holdMessages(DelegationProgressScenarioTest::isPoll);
+    SimulatedNode delegate =
+        findNode(awaitMessage(DelegationProgressScenarioTest::isPoll).recipient());
+    ada.crash();
+    if (stopsClock) {
+      delegate.startSleep();
+    } else {
+      delegate.pause();
+    }
+    runSeconds(120);
+
+    delegate.resume();
+    // A route request makes the delegate sample the clocks of its peers.
+    cluster.setBootstrapNodes(List.of(delegate));
+    cluster.addClient().startSnapshot(List.of(BAN));
+    runSeconds(2);
+    polls.release();
+    offers.remove();
+    runSeconds(30);
+
+    verifyChanges(Map.of());
+  }
+
+  /** Passes one piece in 5 s, so an upload neither stalls nor ends within 45 s. */
+  private MessageRule limitPieceRate() {
+    long[] nextMillis = {0};
+    return dropMessages(
+        sent -> {
+          ValueOffer offer = sent.message().getValueOffer();
+          if (offer.getIsForwarded()
+              || offer.getEntriesList().stream().noneMatch(ValueOffer.Entry::hasPiece)) {
+            return false;
+          }
+          boolean isEarly = cluster.getQueue().getMillis() < nextMillis[0];
+          nextMillis[0] = isEarly ? nextMillis[0] : cluster.getQueue().getMillis() + 5_000;
+          return isEarly;
+        });
+  }
+
+  private SimulatedClient addMemberWithLongTimeout() {
+    SimulatedClient ada = addMember("ada");
+    ada.setTimeout(Duration.ofMinutes(10));
+    return ada;
+  }
+
+  private Call startLargeAppend(SimulatedClient member) {
+    return startCommit(
+        member, TransactionRequest.newBuilder().append(HISTORY, LARGE_VALUE).build());
+  }
+
+  private static boolean isPoll(Envelope envelope) {
+    return envelope.message().getDelegationRequest().getKind() == DelegationRequest.Kind.POLL;
   }
 
   /** The ticket is 10 s old when the function submits its request. */

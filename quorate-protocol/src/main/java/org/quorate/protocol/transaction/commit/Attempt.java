@@ -226,6 +226,11 @@ public final class Attempt implements RegisterCall.Listener {
     return locked != null && !(locked.lacksValue() && valueKeys.contains(key));
   }
 
+  /** Returns whether the attempt has requested a lock on any key but a receipt's. */
+  public boolean hasRequestedRecord() {
+    return !Iterables.all(requestedKeys, Keys::isReceiptKey);
+  }
+
   /** Returns the records on which some owner may hold a read lock. Each one needs a change. */
   public Set<ByteString> getReadKeys() {
     return requests.getReadKeys();
