@@ -4,6 +4,9 @@
 /** Leaves two connections to the other requests. */
 const MAX_STREAM_COUNT = 4;
 
+/** RFC 9113 recommends that a server allows 100 streams, which leaves 20 to the other requests. */
+const MAX_MULTIPLEXED_STREAM_COUNT = 80;
+
 export const isBrowser = "document" in globalThis || "WorkerGlobalScope" in globalThis;
 
 /** The names of the slots that this page holds. */
@@ -45,11 +48,12 @@ function tryLock(name: string): Promise<(() => void) | undefined> {
 
 /** Returns the function that ends a stream's reservation at `origin`, or nothing if it must poll. */
 export async function reserveStream(origin: string): Promise<(() => void) | undefined> {
-  if (!isBrowser || multiplexedOrigins.has(origin)) {
+  if (!isBrowser) {
     return () => {};
   }
   observeProtocol(origin);
-  for (let index = 0; index < MAX_STREAM_COUNT; index++) {
+  const maxCount = multiplexedOrigins.has(origin) ? MAX_MULTIPLEXED_STREAM_COUNT : MAX_STREAM_COUNT;
+  for (let index = 0; index < maxCount; index++) {
     const name = `quorate stream ${index} at ${origin}`;
     if (!heldSlots.has(name)) {
       heldSlots.add(name);
