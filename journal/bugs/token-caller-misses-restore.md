@@ -6,7 +6,7 @@
 
 **Cause.** A gateway compared only the generation in a caller's invite.
 
-**Fix.** It names its network and generation to any other caller in the header `Quorate-Generation`. The client repeats the first one that it gets, and a gateway with another rejects the request before it runs.
+**Fix.** It names its network and generation to any other caller in the header `Quorate-Generation`. The client repeats the first one that comes with [an answer of the nodes](token-client-pins-old-generation.md), and a gateway with another rejects the request before it runs.
 A check of the responses alone would let a commit pass with the expected versions of the old network.
 
 **Cost.** After a restore or an adoption, such a client rejects every call until the application creates a new one.

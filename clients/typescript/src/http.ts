@@ -53,6 +53,9 @@ export class GenerationChangedError extends GatewayError {
 /** A gateway sends it to a caller without an invite, and rejects a request with another value. */
 const GENERATION_HEADER = "Quorate-Generation";
 
+/** A gateway can answer these after the nodes of its generation have stopped. */
+const GATEWAY_ONLY_TARGET = /^(time|ids)\b/;
+
 const MAX_GATEWAY_TIMEOUT_MS = 60_000;
 /** Lets the gateway's own answer to a timeout arrive. */
 const RESPONSE_GRACE_MS = 1_000;
@@ -134,6 +137,8 @@ export class Http {
   readonly #baseUrls: URL[];
   readonly #headers: Headers;
   readonly #fetch: typeof fetch;
+  /** The responses to requests that have named no generation. */
+  readonly #unpinnedResponses = new WeakSet<Response>();
   #gatewayIndex = 0;
   /** The clock of the gateway that answered last, minus the monotonic one. */
   #clockOffsetMs?: number;
@@ -165,7 +170,28 @@ export class Http {
     const deadlineMs = this.#readClock() + remainingMs;
     const sent =
       request.method === "PUT" ? addParameter(request, `deadline_ms=${deadlineMs}`) : request;
-    return this.#sendRequest(sent, signal, async (response) => parseJson(await response.text()));
+    return this.#sendRequest(sent, signal, async (response) => {
+      const answer = parseJson<T>(await response.text());
+      if (!GATEWAY_ONLY_TARGET.test(request.target) && !lacksQuorum(response.status, answer)) {
+        this.pinGeneration(response);
+      }
+      return answer;
+    });
+  }
+
+  /**
+   * Makes later requests name the generation of `response`, whose content is from the nodes. Throws
+   * a transient error if a concurrent first request has pinned another one.
+   */
+  pinGeneration(response: Response): void {
+    const generation = response.headers.get(GENERATION_HEADER);
+    if (generation && this.#unpinnedResponses.delete(response)) {
+      const pinned = this.#headers.get(GENERATION_HEADER) ?? generation;
+      if (pinned !== generation) {
+        throw new Error(`${GENERATION_HEADER} is ${generation}; expected ${pinned}`);
+      }
+      this.#headers.set(GENERATION_HEADER, generation);
+    }
   }
 
   #readClock(): number {
@@ -205,15 +231,15 @@ export class Http {
     const common = { signal, headers: this.#headers, redirect: "manual" } as const;
     const fetchTarget = (path: string, options: RequestInit) =>
       send(new URL(path, baseUrl), { ...options, ...common });
+    const isPinned = this.#headers.has(GENERATION_HEADER);
     try {
       const response = await fetchTarget(target, init);
       const clockMs = Number.parseInt(response.headers.get("Quorate-Clock-Ms") ?? "", 10);
       this.#clockOffsetMs = Number.isNaN(clockMs)
         ? this.#clockOffsetMs
         : clockMs - performance.now();
-      const generation = response.headers.get(GENERATION_HEADER);
-      if (generation && !this.#headers.has(GENERATION_HEADER)) {
-        this.#headers.set(GENERATION_HEADER, generation);
+      if (!isPinned) {
+        this.#unpinnedResponses.add(response);
       }
       const answer = await (response.ok
         ? readSuccess(response)

@@ -215,6 +215,8 @@ export class Watches {
     let previous: Snapshot = new Map();
     try {
       for await (const snapshot of this.#receiveSnapshots(keys, watch, options)) {
+        // A refresh has reset `minVersions`, even if it has returned the previous snapshot.
+        this.recordRead(snapshot);
         const records = [...snapshot];
         // A new connection starts with the current state, which may be the previous one.
         // After a fork or a revival, an equal version can have another value.
@@ -223,7 +225,6 @@ export class Watches {
           records.some(([key, { bytes }]) => !areBytesEqual(bytes, previous.get(key)?.bytes))
         ) {
           previous = new Map(snapshot);
-          this.recordRead(snapshot);
           yield snapshot;
         }
       }
@@ -336,6 +337,7 @@ export class Watches {
           }
         });
         for await (const [event, snapshotNumber] of skipToLatest(events)) {
+          this.#http.pinGeneration(response);
           const snapshot = await this.#confirmSnapshot(keys, watch, decodeSnapshot(event), signal);
           if (signal?.aborted) {
             return;

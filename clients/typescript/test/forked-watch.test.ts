@@ -48,3 +48,27 @@ test("yields a value that replaces a fork's higher version", async () => {
 
   assert.deepEqual(await readValues(events, 2), ["fork", "ada"]);
 });
+
+test("yields no stale event after a read that has returned the delivered state", async () => {
+  const createSnapshot = (version: number) => ({
+    records: [{ key: "drill", version, value: "ada" }],
+  });
+  // The stream lags behind the reads. Each connection has one event, so the watch skips none.
+  const eventVersions = [5, 3, 4, 6];
+  const client = new QuorateClient({
+    url: "http://127.0.0.1:1",
+    fetch: async (url) =>
+      String(url).includes("/watch")
+        ? new Response(`data: ${JSON.stringify(createSnapshot(eventVersions.shift() ?? 6))}\n\n`)
+        : Response.json(createSnapshot(5)),
+  });
+
+  const versions = [];
+  for await (const snapshot of client.watch(["drill"])) {
+    if (versions.push(snapshot.get("drill")?.version) === 2) {
+      break;
+    }
+  }
+
+  assert.deepEqual(versions, [5, 6]);
+});

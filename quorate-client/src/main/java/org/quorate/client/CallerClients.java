@@ -1,13 +1,17 @@
 package org.quorate.client;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -148,10 +152,20 @@ public final class CallerClients implements AutoCloseable {
     return client.getConnection().findNetworkMillis();
   }
 
-  /** Returns a name of the network and the generation of {@code client}, which is no secret. */
+  /**
+   * Returns a name of the network and the generation of {@code client}, which is no secret. The
+   * names of its earlier generations follow, each after a space.
+   */
   public static String formatGeneration(QuorateClient client) {
-    Invite invite = client.getConnection().getInvite();
-    return invite.getNetworkId() + "-" + Long.toUnsignedString(invite.getGeneration());
+    IdScope scope = IdScope.fromInvite(client.getConnection().getInvite());
+    Set<Long> generations = new LinkedHashSet<>();
+    generations.add(scope.generation());
+    generations.addAll(scope.earlierGenerations());
+    generations.add(0L);
+    return Joiner.on(' ')
+        .join(
+            Iterables.transform(
+                generations, number -> scope.networkId() + "-" + Long.toUnsignedString(number)));
   }
 
   /** Returns how many routes {@code client} had when it last shared some, without waiting. */

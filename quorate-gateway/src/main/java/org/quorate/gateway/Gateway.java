@@ -2,6 +2,7 @@ package org.quorate.gateway;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -168,7 +169,18 @@ public final class Gateway implements AutoCloseable {
     String generation = CallerClients.formatGeneration(client);
     exchange.setHeader(GENERATION_HEADER, generation);
     String expectedGeneration = exchange.getHeader(GENERATION_HEADER);
-    if (expectedGeneration != null && !expectedGeneration.equals(generation)) {
+    if (expectedGeneration == null || expectedGeneration.equals(generation)) {
+      return;
+    }
+    List<String> ownNames = Splitter.on(' ').splitToList(generation);
+    List<String> callerNames = Splitter.on(' ').splitToList(expectedGeneration);
+    if (callerNames.contains(ownNames.get(0)) && !ownNames.contains(callerNames.get(0))) {
+      throw new HttpError(
+          Code.UNAVAILABLE,
+          "this gateway serves generation %s, which the caller has left; restart the gateway with a converted invite"
+              .formatted(ownNames.get(0)));
+    }
+    if (!callerNames.get(0).equals(ownNames.get(0))) {
       throw new HttpError(
           Code.GENERATION_CHANGED,
           "the network was restored or adopted, so discard cached versions; this gateway's %s is %s"
@@ -193,8 +205,8 @@ public final class Gateway implements AutoCloseable {
       if (exception.getKey() != null) {
         details.put("key", exception.getKey());
       }
-      if (exchange.getMethod().equals("PUT")) {
-        // Tells the caller that every gateway refuses this ID.
+      if (exchange.getMethod().equals("PUT") && guard.hasInvite(exchange)) {
+        // Every gateway refuses this ID. Without an invite, another may have a different subject.
         details.put("id", ApiEndpoints.parseId(exchange).toString());
       }
       throw new HttpError(Code.FORBIDDEN, String.valueOf(exception.getMessage()), details);

@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.data.Offset;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
 import org.quorate.api.Permission;
+import org.quorate.client.CallerClients;
 import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.TestGateway.Reply;
@@ -80,6 +82,51 @@ class GatewayCredentialTest {
     assertThat(reply.getField("/outcome")).isEqualTo("unknown");
     assertThat(reply.getField("/id")).isEqualTo(id);
     assertThat(gateway.sendGet(SNAPSHOT).body()).contains("is revoked");
+  }
+
+  /** Another gateway behind the same token may have committed a copy of the request. */
+  @Test
+  void rejectionOfForeignIdNamesIdOnlyToCallerWithInvite() throws Exception {
+    String target = "/v1/transactions/" + gateway.client.createPortableTransactionId();
+    String body = "{\"put\": {\"calendar/drill\": \"x\"}}";
+    gateway.close();
+    gateway = new TestGateway(createMember("gateway"));
+
+    Reply tokenReply = gateway.sendTransaction("PUT", target, body);
+    Reply inviteReply =
+        gateway.sendRequest(
+            "PUT",
+            target,
+            body,
+            "Content-Type",
+            "application/json",
+            "Authorization",
+            "Bearer " + createMember("ada").encode());
+
+    assertThat(List.of(tokenReply, inviteReply)).allMatch(reply -> reply.status() == 403);
+    assertThat(tokenReply.parseJson().has("id")).isFalse();
+    assertThat(inviteReply.parseJson().has("id")).isTrue();
+  }
+
+  @Test
+  void gatewayOfEarlierGenerationIsUnavailableToCallerOfLaterOne() throws Exception {
+    Invite second = node.getInvite().withGeneration(2);
+    List<String> headers = new ArrayList<>();
+    for (Invite invite :
+        List.of(node.getInvite(), second.withGeneration(3), node.getInvite().withGeneration(4))) {
+      try (QuorateClient client = QuorateClient.connect(invite)) {
+        headers.add(CallerClients.formatGeneration(client));
+      }
+    }
+    gateway.close();
+    gateway = new TestGateway(second);
+
+    List<String> errors = new ArrayList<>();
+    for (String header : headers) {
+      errors.add(gateway.sendGet(SNAPSHOT, "Quorate-Generation", header).getField("/error"));
+    }
+
+    assertThat(errors).containsExactly("generation_changed", "unavailable", "generation_changed");
   }
 
   @Test
