@@ -69,3 +69,4 @@ The rule is not modelled. Tests: `ReturningOwnersScenarioTest#openedRevivalSetsN
 **What is not covered.** A majority that was only cut off needs no resumption, and is the second case of [revival-half-applies](revival-half-applies.md). Owners whose clocks are behind by more than the time
 since the revival pass for a chain that resumed before it. Without the times, one returning owner or a client's cached route would stop every shard that was revived from an older backup.
 `ReturningOwnersScenarioTest#openedRevivalSetsNoCommitOfOwnersWithSlowClocksAside` is expected to fail.
+Not built: owners that have run since their resumption could report its age by their monotonic clocks. A conflict would then no longer follow from two routes alone.
