@@ -3,6 +3,7 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.Message;
@@ -66,15 +67,41 @@ class RestoreNoticeScenarioTest extends Scenario {
     verifyRecord(2, "10x");
   }
 
+  @Test
+  void eachNodeForwardsNoticesOfTwoRestoresOnce() {
+    startCluster(3);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    sendNotices(20);
+    runSeconds(1);
+    AtomicInteger forwardedCount = new AtomicInteger();
+    // The limit ends a loop, which would exhaust the heap.
+    dropMessages(
+        envelope ->
+            envelope.message().getRestoreNotice().getIsForwarded()
+                && forwardedCount.incrementAndGet() > 1_000);
+
+    SimulatedClient sender = cluster.addClient();
+    sendNotice(sender, /* generation= */ 8);
+    sendNotice(sender, /* generation= */ 9);
+    runSeconds(10);
+
+    // Two notices pass from each of three nodes to the two others.
+    assertThat(forwardedCount).hasValue(12);
+  }
+
+  private void sendNotice(SimulatedClient sender, long generation) {
+    RestoreNotice.Builder notice =
+        RestoreNotice.newBuilder().setGeneration(generation).setAgeMillis(ageMillis);
+    sender
+        .getSession()
+        .getContext()
+        .send(nodeA.getHost().getPeer(), Message.newBuilder().setRestoreNotice(notice));
+  }
+
   private void sendNotices(int seconds) {
     SimulatedClient sender = cluster.addClient();
     for (long endMillis = ageMillis + 1_000L * seconds; ageMillis < endMillis; ) {
-      RestoreNotice.Builder notice =
-          RestoreNotice.newBuilder().setGeneration(8).setAgeMillis(ageMillis);
-      sender
-          .getSession()
-          .getContext()
-          .send(nodeA.getHost().getPeer(), Message.newBuilder().setRestoreNotice(notice));
+      sendNotice(sender, /* generation= */ 8);
       cluster.runFor(Duration.ofMillis(INTERVAL_MILLIS));
       ageMillis += INTERVAL_MILLIS;
     }

@@ -2,11 +2,13 @@ package org.quorate.node.replica.restart;
 
 import com.google.common.collect.Iterables;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.dht.PeerDirectory;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RestoreNotice;
@@ -21,8 +23,13 @@ import org.slf4j.LoggerFactory;
 public final class RestoreNotices {
   private static final Logger LOGGER = LoggerFactory.getLogger(RestoreNotices.class);
 
+  /** Forwarding ends as long as fewer restores send notices at one time. */
+  private static final int MAX_GENERATION_COUNT = 1_024;
+
   private final ShardContext context;
-  private RestoreNotice latest = RestoreNotice.getDefaultInstance();
+
+  /** The highest age among the notices of each restore. */
+  private final Map<Long, Long> ageMillisByGeneration = new BoundedMap<>(MAX_GENERATION_COUNT);
 
   /** The generation whose notice has found a lost shard here, or null. */
   private @Nullable Long restoredGeneration;
@@ -34,12 +41,13 @@ public final class RestoreNotices {
 
   /** Stops the lost shards, and forwards {@code notice} to their owners. */
   public void handleNotice(RestoreNotice notice) {
+    Long highestAgeMillis = ageMillisByGeneration.get(notice.getGeneration());
     if (notice.getIsForwarded()
-        && notice.getGeneration() == latest.getGeneration()
-        && notice.getAgeMillis() <= latest.getAgeMillis()) {
+        && highestAgeMillis != null
+        && notice.getAgeMillis() <= highestAgeMillis) {
       return;
     }
-    latest = notice;
+    ageMillisByGeneration.merge(notice.getGeneration(), notice.getAgeMillis(), Math::max);
     long restoreMillis = context.peer().clock().getMillis() - notice.getAgeMillis();
     Set<Peer> recipients = new LinkedHashSet<>();
     for (Replica replica : context.replicas().getReplicas()) {
