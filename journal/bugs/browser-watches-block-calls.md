@@ -14,5 +14,3 @@ and takes a stream once one is free. If the timing of a request shows HTTP/2 or 
 **Cost.** Over HTTP/1.1, a watch beyond the fourth gets a change up to 2 s late. Without Web Locks, as on an insecure origin, each tab counts only its own streams.
 
 **Test.** `cross-origin.test.ts`, with eight watches in two tabs.
-
-**Lead.** By the code, polling watches of a lost shard can occupy both free connections until their reads time out.

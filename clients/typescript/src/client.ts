@@ -85,8 +85,10 @@ export class QuorateClient {
 
   constructor(options: ClientOptions) {
     this.#http = new Http(options);
-    this.#watches = new Watches(this.#http, (keys) =>
-      this.#fetchSnapshot(keys, this.#computeDeadline()),
+    this.#watches = new Watches(
+      this.#http,
+      (keys) => this.#fetchSnapshot(keys, this.#computeDeadline()),
+      (keys) => this.#tryFetchSnapshot(keys, this.#computeDeadline()),
     );
     this.#timeoutMs = options.timeoutMs ?? 20_000;
     if (!(this.#timeoutMs > 0 && this.#timeoutMs <= 86_400_000)) {
@@ -375,8 +377,12 @@ export class QuorateClient {
   }
 
   async #fetchSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {
-    const request = encodeKeyRequest("snapshot", keys);
-    return decodeSnapshot(await this.#fetchWithRetries<SnapshotJson>(request, deadline));
+    return retryUntil(deadline, () => this.#tryFetchSnapshot(keys, deadline));
+  }
+
+  async #tryFetchSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {
+    const request = addTimeout(encodeKeyRequest("snapshot", keys), deadline);
+    return decodeSnapshot(await this.#http.fetchJson<SnapshotJson>(request, deadline));
   }
 
   async #readSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {

@@ -70,6 +70,22 @@ export async function reserveStream(origin: string): Promise<(() => void) | unde
   return undefined;
 }
 
+/** For each origin, settles when the latest poll of this page has ended. */
+const latestPolls = new Map<string, Promise<unknown>>();
+
+/** Runs `poll` after the earlier ones, because polls of a lost shard would occupy every connection. */
+export function enqueuePoll<T>(origin: string, poll: () => Promise<T>): Promise<T> {
+  if (multiplexedOrigins.has(origin)) {
+    return poll();
+  }
+  const result = (latestPolls.get(origin) ?? Promise.resolve()).then(poll);
+  latestPolls.set(
+    origin,
+    result.catch(() => {}),
+  );
+  return result;
+}
+
 /** A turn may wait for a lost shard, which must not stop the functions of other keys. */
 const MAX_TURN_WAIT_MS = 5_000;
 

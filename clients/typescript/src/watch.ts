@@ -1,5 +1,5 @@
 import { addParameter, GatewayError, type Http, isPermanent, waitForBackoff } from "./http.js";
-import { reserveStream } from "./stream-slots.js";
+import { enqueuePoll, reserveStream } from "./stream-slots.js";
 import { waitForNextTask } from "./transaction.js";
 import type { Snapshot, Version } from "./types.js";
 import {
@@ -153,12 +153,18 @@ interface OpenWatch {
 export class Watches {
   readonly #http: Http;
   readonly #readSnapshot: (keys: string[]) => Promise<Snapshot>;
+  readonly #tryReadSnapshot: (keys: string[]) => Promise<Snapshot>;
   readonly #watches = new Set<OpenWatch>();
 
-  /** `readSnapshot` does not record its result here. */
-  constructor(http: Http, readSnapshot: (keys: string[]) => Promise<Snapshot>) {
+  /** Neither function records its result here. `tryReadSnapshot` sends only one request. */
+  constructor(
+    http: Http,
+    readSnapshot: (keys: string[]) => Promise<Snapshot>,
+    tryReadSnapshot: (keys: string[]) => Promise<Snapshot>,
+  ) {
     this.#http = http;
     this.#readSnapshot = readSnapshot;
+    this.#tryReadSnapshot = tryReadSnapshot;
   }
 
   /** Keeps every watch from yielding anything older than `snapshot`. */
@@ -276,13 +282,12 @@ export class Watches {
     signal: AbortSignal | undefined,
   ): AsyncGenerator<Snapshot, void> {
     try {
-      watch.isOvertaken = false;
-      const snapshot = await this.#confirmSnapshot(
-        keys,
-        watch,
-        await this.#readSnapshot(keys),
-        signal,
-      );
+      const polled = await enqueuePoll(this.#http.getBaseUrl().origin, async () => {
+        signal?.throwIfAborted();
+        watch.isOvertaken = false;
+        return this.#tryReadSnapshot(keys);
+      });
+      const snapshot = await this.#confirmSnapshot(keys, watch, polled, signal);
       if (signal?.aborted) {
         return;
       }
