@@ -13,8 +13,13 @@ Found by reading; [orphan tombstones](orphan-tombstones.md) listed it as a limit
 **Left.** A read still shows a key as never written if only its orphan exists. The hash does not reveal the key's position, so only a second read of every absent key with `/~/` could find it.
 
 No new export format can close that. The source has erased the key, and an unpartitioned one has never computed its partition, so no line can state the position.
-Two sources, one that deleted `a/~/x` and one that deleted a plain key, differ only in a hash. Refusing both would refuse every export of 0.2.0 that has a deletion. The second read is left to try; it would
-also have to add the orphan's version to each later read and subtract it from each expected version. `init --restore` avoids the case.
+Two sources, one that deleted `a/~/x` and one that deleted a plain key, differ only in a hash. Refusing both would refuse every export of 0.2.0 that has a deletion. `init --restore` avoids the case.
+
+**An attempt that failed.** The second read was built for snapshots and requests: the client added the orphan's version to each read, and subtracted it from each expected version. `readShowsVersionOfImportedDeletion` then passed.
+But a member may read no hashed key, because no owner can check its rights to one. One record had version 3 for an administrator and version 1 for a member (`memberAndAdministratorShareVersionsOfKeyWithOrphan`), which is worse than the bug.
+
+Left to try, and not built: before an owner answers for a never written key with `/~/`, it reads the orphan and commits its version into the key's row. An export does not tell which deletions are orphans,
+so that would delay each such first use in every network that has imported a deletion, and make it depend on a second shard.
 
 No value is wrong, and imports and exports have the right version. In a restored network the key reads with the floor as its version, which is above the deletion's.
 

@@ -6,6 +6,7 @@ import static org.quorate.cli.CommandResult.runCommand;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
+import org.quorate.api.Invite;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.ImportCounts;
@@ -125,6 +127,31 @@ class OrphanTombstoneExportTest {
 
     KnownBugError.throwIf(record.equals(new VersionedValue(0, null)));
     assertThat(record).isEqualTo(new VersionedValue(2, null));
+  }
+
+  @Test
+  void memberAndAdministratorShareVersionsOfKeyWithOrphan() throws IOException {
+    importDeletions(() -> {});
+    String key = KEYS.get(0);
+    Path invite = Files.writeString(directory.resolve("full-invite"), node.getInvite().encode());
+    CommandResult credential =
+        runCommand(
+            "credential",
+            "create",
+            "--invite=" + invite,
+            "--subject=ada",
+            "--allow=read,write:item/*");
+    assertThat(credential.exitCode()).as("%s", credential).isEqualTo(ExitCodes.SUCCESS);
+    TransactionRequest request =
+        TransactionRequest.newBuilder()
+            .expect(key, client.getRecord(key).getVersion())
+            .put(key, "ada")
+            .build();
+    assertThat(client.commit(client.createTransactionId(), request).isCommitted()).isTrue();
+
+    try (QuorateClient member = QuorateClient.connect(Invite.parse(credential.output()))) {
+      assertThat(member.getRecord(key)).isEqualTo(client.getRecord(key));
+    }
   }
 
   @Test
