@@ -23,3 +23,4 @@ It forwards the `COMMIT` to the key's owners, whose next grant shows it. That ad
 
 **Tests.** `RevivedAcceptScenarioTest#revivalOfDecisionShardLowersNoVersionThatSnapshotHasShown` and `#revivalOfDecisionShardLowersNoVersionThatFunctionHasRead`.
 `LockingReadScenarioTest#waitersCommitInOrderWithNoAnnouncementAndNoRetry` now lets the forwarded outcomes pass, and expects the owners to have applied them.
+`ConditionalWriteScenarioTest#keepsCommitThatOnlyWaiterHasProven` observes the waiter's proof in its forwarded outcome, and no longer in its function's read.

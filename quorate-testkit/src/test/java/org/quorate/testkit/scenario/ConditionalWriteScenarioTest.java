@@ -133,7 +133,11 @@ class ConditionalWriteScenarioTest extends Scenario {
     coordinator.crash();
     proposals.release();
 
-    assertThat(readUnderLock(waiter)).isEqualTo(createValue(2, "7"));
+    // The function gets no records, because the outcome that the waiter forwards is dropped.
+    startTransaction(waiter, createReadAndCommit(KEY, createBlindPut("9")));
+    Envelope forwarded = awaitMessage(Messages.ANNOUNCEMENT.and(matchSenders(waiter)));
+    assertThat(forwarded.message().getOutcomeAnnouncement().getDecision().getCommitTimestamp())
+        .isPositive();
 
     waiter.crash();
     cluster.getNodes().forEach(this::restartThroughHandoff);
