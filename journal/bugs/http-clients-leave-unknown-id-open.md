@@ -11,6 +11,8 @@
 **Cost.** One request for each such ID. A retry over 20 s later usually gets `aborted`, as over UDP. Unlike there, the resolution also aborts a retry that another client is running.
 
 **Limit.** 4,096 IDs for each client. IDs of a lost shard take turns with the others in 16 slots, or 1 in a browser, for 5 s each.
-By the code, a retry that throws, as for a proxy's 413, also cancels the resolution.
+
+**A rejected retry.** A second test suspected that a retry that throws, as for a proxy's 413, cancels the resolution. It did, and in Java it also removed an unlabelled ID from the outbox, whose first call might have committed.
+Such a retry now restores the resolution, and leaves the entry of an earlier call.
 
 **Tests.** `UnknownIdTest` and `unknown-id.test.ts`.

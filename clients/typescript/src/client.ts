@@ -159,8 +159,13 @@ export class QuorateClient {
    */
   commit(id: string, request: TransactionRequest): Promise<TransactionResult> {
     return this.#runCall(() => {
-      this.#unknownIds.removeId(id);
-      return this.#commit(id, request, this.#computeDeadline());
+      const wasUnknown = this.#unknownIds.removeId(id);
+      return this.#commit(id, request, this.#computeDeadline()).catch((rejection: unknown) => {
+        if (wasUnknown) {
+          this.#unknownIds.recordResult({ id, outcome: "unknown" });
+        }
+        throw rejection;
+      });
     });
   }
 

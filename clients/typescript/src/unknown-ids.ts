@@ -30,11 +30,11 @@ export class UnknownIdResolver {
     this.#resolveOutcome = resolveOutcome;
   }
 
-  /** Leaves `id` to a new call. A resolution that has started runs to its end. */
-  removeId(id: string): void {
+  /** Leaves `id` to a new call, and returns whether it was unknown. A running resolution continues. */
+  removeId(id: string): boolean {
     clearTimeout(this.#timers.get(id));
-    this.#timers.delete(id);
     this.#dueIds.delete(id);
+    return this.#timers.delete(id);
   }
 
   recordResult({ id, outcome }: { id: string; outcome: string }): void {

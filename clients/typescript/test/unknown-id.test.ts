@@ -13,6 +13,9 @@ function createClient(timeoutMs: number) {
     timeoutMs,
     fetch: async (url, init) => {
       const [, id] = /transactions\/(\w+)\/resolve/.exec(String(url)) ?? [];
+      if (String(init?.body).includes("large")) {
+        return new Response("too large", { status: 413 });
+      }
       if (init?.method === "PUT" || (id && resolutionCount++ === 0)) {
         throw new TypeError("fetch failed");
       }
@@ -37,6 +40,16 @@ describe("an unknown ID", { concurrency: true, timeout: 120_000 }, () => {
     }
 
     assert.deepEqual(abortedIds.sort(), ["function", "request"]);
+  });
+
+  test("is aborted although its retry is rejected", async () => {
+    const { client, getResolutionCount } = createClient(100);
+    await client.commit("request", {});
+
+    await assert.rejects(client.commit("request", { put: { drill: "large" } }));
+    await setTimeout(21_000);
+
+    assert.equal(getResolutionCount(), 1);
   });
 
   test("is not aborted during its retry", async () => {

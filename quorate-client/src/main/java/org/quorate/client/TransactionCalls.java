@@ -62,10 +62,17 @@ final class TransactionCalls {
     return () -> {
       if (id != null) {
         runner.startCall(ImmutableList.of());
-        unknownIds.removeId(id);
       }
-      TransactionResult result =
-          recordResult(runner::runTransaction, id, timings, runner::getRemainingMillis);
+      boolean wasUnknown = id != null && unknownIds.removeId(id);
+      TransactionResult result;
+      try {
+        result = recordResult(runner::runTransaction, id, timings, runner::getRemainingMillis);
+      } catch (RuntimeException rejection) {
+        if (wasUnknown) {
+          unknownIds.recordResult(new TransactionResult.Unknown(Objects.requireNonNull(id)));
+        }
+        throw rejection;
+      }
       unknownIds.recordResult(result);
       return runner.interpretResult(result);
     };
@@ -141,9 +148,9 @@ final class TransactionCalls {
     try {
       result = call.get();
     } catch (IllegalArgumentException | ForbiddenException rejection) {
-      // The ID has committed another request, is dated too far ahead, or is another member's.
-      if (givenId != null) {
-        finishId(givenId, remainingMillis);
+      // The rejection may be a proxy's, and says nothing about an earlier call of the ID.
+      if (givenId != null && outbox != null) {
+        outbox.releaseId(givenId, remainingMillis.getAsLong());
       }
       throw rejection;
     }
@@ -180,9 +187,15 @@ final class TransactionCalls {
       TransactionId id, TransactionRequest request, TimingRecorder timings, long remainingMillis) {
     WaitingFunctions functions = WaitingFunctions.INSTANCE;
     long startSequence = functions.drawSequence();
-    unknownIds.removeId(id);
+    boolean wasUnknown = unknownIds.removeId(id);
     return transport
         .startCommit(id, transport.createCallTag(), request, timings, remainingMillis)
+        .whenComplete(
+            (result, rejection) -> {
+              if (rejection != null && wasUnknown) {
+                unknownIds.recordResult(new TransactionResult.Unknown(id));
+              }
+            })
         .thenApply(
             result -> {
               functions.recordResult(transport, startSequence, listKeys(request), result);

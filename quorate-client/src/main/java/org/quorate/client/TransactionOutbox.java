@@ -178,6 +178,14 @@ final class TransactionOutbox {
     }
   }
 
+  /** Records that a call was rejected. Another call of {@code id} may still have no outcome. */
+  void releaseId(TransactionId id, long timeoutMillis) {
+    Entry entry = findEntry(id);
+    if (entry != null && entry.callCount().decrementAndGet() == 0) {
+      finishId(id, timeoutMillis);
+    }
+  }
+
   /** Records that a call has returned the final outcome of {@code id}. */
   void finishId(TransactionId id, long timeoutMillis) {
     Entry entry = findEntry(id);

@@ -61,9 +61,14 @@ final class UnknownIdResolver {
     return timer;
   }
 
-  /** Leaves {@code id} to a new call. A resolution that has started runs to its end. */
-  synchronized void removeId(TransactionId id) {
-    dueResolutions.remove(resolutionsById.remove(id));
+  /**
+   * Leaves {@code id} to a new call, and returns whether it was unknown. A resolution that has
+   * started runs to its end.
+   */
+  synchronized boolean removeId(TransactionId id) {
+    Resolution resolution = resolutionsById.remove(id);
+    dueResolutions.remove(resolution);
+    return resolution != null;
   }
 
   synchronized void recordResult(TransactionResult result) {

@@ -1,6 +1,7 @@
 package org.quorate.client.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.net.URI;
 import java.time.Duration;
@@ -16,7 +17,9 @@ import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.client.ClientOptions;
 import org.quorate.client.RecordClient;
+import org.quorate.client.UnfinishedTransaction;
 
 /** Unknown IDs whose requests have reached no gateway, of a client that keeps running. */
 @Tag("slow")
@@ -47,6 +50,44 @@ class UnknownIdTest extends NetworkTest {
 
     for (TransactionId id : List.of(requestId, functionId)) {
       TestNetwork.waitUntil(() -> network.operator.peekOutcome(id) == Outcome.ABORTED);
+    }
+  }
+
+  /** The first call is unknown, and a proxy rejects its retry with 413. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectedRetryKeepsIdInOutboxAndAbortsIt(boolean isFunction) throws Exception {
+    URI proxy =
+        network.startProxy(
+            call -> {
+              if (!call.isCommit()) {
+                call.forwardRequest();
+              } else if (!isOffline.get()) {
+                call.sendError(413, "body_too_large");
+              }
+            });
+    ClientOptions options = ClientOptions.DEFAULT.withStateDirectory(directory.resolve("state"));
+    TransactionId id = network.operator.createPortableTransactionId();
+    try (RecordClient client =
+        QuorateHttpClient.connect(List.of(proxy), network.invite.encode(), options)) {
+      isOffline.set(true);
+      assertThat(client.withTimeout(Duration.ofSeconds(5)).commit(id, PUT))
+          .isInstanceOf(TransactionResult.Unknown.class);
+      isOffline.set(false);
+
+      assertThatIllegalArgumentException()
+          .isThrownBy(
+              isFunction
+                  ? () -> client.runTransaction(id, body -> body.put("calendar/drill", "ada"))
+                  : () -> client.commit(id, PUT));
+
+      TestNetwork.waitUntil(() -> network.operator.peekOutcome(id) == Outcome.ABORTED);
+    }
+    try (RecordClient client =
+        QuorateHttpClient.connect(List.of(proxy), network.invite.encode(), options)) {
+      assertThat(client.resolveUnfinishedTransactions())
+          .map(UnfinishedTransaction::id)
+          .containsExactly(id);
     }
   }
 
