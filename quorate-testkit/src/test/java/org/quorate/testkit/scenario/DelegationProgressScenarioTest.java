@@ -184,7 +184,8 @@ final class DelegationProgressScenarioTest extends MemberScenario {
     } else {
       delegate.pause();
     }
-    runSeconds(120);
+    // After 50 s the delegate would count as offline, and ignore the member.
+    runSeconds(30);
 
     delegate.resume();
     // A route request makes the delegate sample the clocks of its peers.
@@ -226,7 +227,8 @@ final class DelegationProgressScenarioTest extends MemberScenario {
   }
 
   private static boolean isPoll(Envelope envelope) {
-    return envelope.message().getDelegationRequest().getKind() == DelegationRequest.Kind.POLL;
+    return envelope.message().hasDelegationRequest()
+        && envelope.message().getDelegationRequest().getKind() == DelegationRequest.Kind.POLL;
   }
 
   /** The ticket is 10 s old when the function submits its request. */
