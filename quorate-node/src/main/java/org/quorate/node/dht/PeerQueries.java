@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.rpc.RetransmittedCall;
 import org.quorate.protocol.rpc.RetryPolicy;
@@ -38,6 +39,11 @@ final class PeerQueries {
 
   private static final long MIN_TIMEOUT_MILLIS = 1_000;
 
+  /** A later reply is from a peer that is paused or overloaded, and not behind a slow link. */
+  private static final long MAX_LATE_SAMPLE_MILLIS = 5_000;
+
+  private static final int MAX_EXPIRED_COUNT = 128;
+
   /** A validated reply and the contact that its sender advertises. */
   record Response(Contact contact, FindPeersReply reply, List<Contact> peers) {}
 
@@ -60,6 +66,10 @@ final class PeerQueries {
   private final Supplier<NodeState> ownState;
   private final Observer observer;
   private final Map<Long, Query> queriesById = new HashMap<>();
+  private final Map<Long, Query> expiredQueriesById = new BoundedMap<>(MAX_EXPIRED_COUNT);
+
+  /** By public key, the monotonic time of a peer's first late reply since its last timely one. */
+  private final Map<ByteString, Long> lateReplyMillisByKey = new BoundedMap<>(MAX_EXPIRED_COUNT);
 
   /** Its own estimate, because these replies wait for no sync and come from other peers. */
   private final RetryPolicy policy;
@@ -99,18 +109,25 @@ final class PeerQueries {
   }
 
   /**
-   * Completes the query that {@code reply} answers, if it is still pending.
+   * Completes the query that {@code reply} answers, if it is still pending. A late reply only
+   * measures the round trip.
    *
    * @throws IllegalArgumentException if {@code reply} is malformed
    */
   void handleReply(Contact sender, long requestId, FindPeersReply reply) {
-    Query query = queriesById.get(requestId & ~TRANSMISSION_MASK);
+    long queryId = requestId & ~TRANSMISSION_MASK;
+    Query query = queriesById.getOrDefault(queryId, expiredQueriesById.get(queryId));
     int transmissionIndex = (int) (requestId & TRANSMISSION_MASK) - 1;
     if (query == null || transmissionIndex < 0 || transmissionIndex >= query.getSendCount()) {
       return;
     }
     ByteString expectedKey = query.peer.publicKey();
     if (!expectedKey.equals(Peer.UNKNOWN_KEY) && !expectedKey.equals(sender.peer().publicKey())) {
+      return;
+    }
+    long roundTripMillis = environment.getMonotonicMillis() - query.sentAtMillis[transmissionIndex];
+    if (query.isClosed()) {
+      sampleLateReply(sender.peer().publicKey(), query.sentAtMillis[0], roundTripMillis);
       return;
     }
     checkArgument(
@@ -123,11 +140,25 @@ final class PeerQueries {
             sender,
             reply,
             ImmutableList.copyOf(Lists.transform(reply.getPeersList(), Contact::decode)));
-    long roundTripMillis = environment.getMonotonicMillis() - query.sentAtMillis[transmissionIndex];
+    lateReplyMillisByKey.remove(sender.peer().publicKey());
     observer.observeResponse(query.request, response, roundTripMillis);
     policy.getRoundTrip().addSample(roundTripMillis);
     query.close();
     query.listener.handleResult(response);
+  }
+
+  /**
+   * Raises the timeout on links whose round trip exceeds it. The queries that span one pause all
+   * start before the first late reply, and are not sampled.
+   */
+  private void sampleLateReply(ByteString senderKey, long startMillis, long roundTripMillis) {
+    Long firstMillis =
+        lateReplyMillisByKey.putIfAbsent(senderKey, environment.getMonotonicMillis());
+    if (firstMillis != null
+        && startMillis >= firstMillis
+        && roundTripMillis <= MAX_LATE_SAMPLE_MILLIS) {
+      policy.getRoundTrip().addSample(roundTripMillis);
+    }
   }
 
   private final class Query extends RetransmittedCall {
@@ -208,6 +239,7 @@ final class PeerQueries {
     @Override
     protected void handleExpiry() {
       environment.counters().increment("dht_query_timeouts");
+      expiredQueriesById.put(id, this);
       // R11: this node's own queue may have dropped the reply.
       if (!environment.load().isOverloaded()) {
         table.recordFailure(peer, sentAtMillis[0]);
