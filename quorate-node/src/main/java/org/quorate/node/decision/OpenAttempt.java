@@ -382,6 +382,11 @@ final class OpenAttempt implements Recovery.Listener {
   private void restartTimer() {
     if (state == State.LIVE && !hasAccepted) {
       scheduleTimeout((conditionalRequest == null ? 1L : 2L) * recoveryDelayMillis);
+    } else if (state == State.LIVE) {
+      // A longer recovery delay protects a slow coordinator. After an accept only owners take part.
+      long roundTripMillis = OwnerContext.clampRecoveryDelay((int) peer.getSlowRoundTripMillis());
+      scheduleTimeout(
+          2 * Math.min(recoveryDelayMillis, roundTripMillis) + computeRankDelayMillis());
     } else {
       scheduleTimeout(2L * recoveryDelayMillis + computeRankDelayMillis());
     }

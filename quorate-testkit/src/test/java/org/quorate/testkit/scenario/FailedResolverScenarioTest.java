@@ -7,8 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -47,6 +50,35 @@ class FailedResolverScenarioTest extends Scenario {
     cluster.runFor(Duration.ofMillis(3L * request.getRecoveryDelayMillis()));
 
     assertThat(recoveries).isNotEmpty();
+  }
+
+  /** A slow coordinator has a long recovery delay, as a repeated abort has. */
+  @Test
+  void recoversAcceptedProposalWithoutWaitingForSlowCoordinator() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    holdMessages(Messages.matchSenders(client)).setDelayMillis(() -> 900);
+    for (int index = 0; index < 5; index++) {
+      assertCommitted(startCommit(client, createBlindPut("free")));
+    }
+    runSeconds(2);
+    dropMessages(Messages.matchMessage(Message::hasRegisterCopy));
+    TransactionId id = client.createTransactionId();
+    List<Envelope> requests = watchMessages(Messages.LOCK_REQUEST);
+    client.startResolveOutcome(id);
+    awaitMessage(
+        Messages.matchMessage(
+            message -> message.getRegisterReply().getKind() == RegisterReply.Kind.ACCEPTED));
+    client.crash();
+    LockRequest request = requests.get(0).message().getLockRequest();
+    List<Envelope> recoveries = watchMessages(Messages.PREPARE);
+
+    cluster.runFor(Duration.ofMillis(request.getRecoveryDelayMillis()));
+
+    assertThat(recoveries)
+        .as("with a recovery delay of %s ms", request.getRecoveryDelayMillis())
+        .isNotEmpty();
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
   }
 
   private void verifySettlement(long seed) {
