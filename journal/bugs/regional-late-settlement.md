@@ -19,9 +19,14 @@ The table has one run each: `simulate --scale 0.02 --duration 90s --warm-up 10s 
 | 20 | 5 | 0 | 22.9 |
 | 30 | 36 | 0 | 26.1 |
 
+**A second cause** showed when a partition preceded the kill. The resolver itself was killed after the owners had accepted its abort, and they waited for two of its recovery delays, which reach 6 s for a repeated abort.
+That delay protects a slow coordinator, who has no part after the accept, so the owners now wait for at most two of their own round trips. Seed 3 at a slowdown of 25 went from 3 late IDs to none, and seed 2 at 30 from 2 to 1.
+In that last one a shard had only its bare quorum, on nodes that could answer 12% of the bookings, and each abort outlasted its recovery delay. It belongs to [slow-quorum-inherits-orphans](slow-quorum-inherits-orphans.md).
+
 **Cost.** Six more messages for each aborted ID. The share of answered bookings in those runs did not fall at slowdowns of 12 and 20.
 
-**Test.** `UnpromptedAbortScenarioTest#storesAbortWithoutRecoveryIfItsLearnerIsSilent`, and its mutation.
+**Tests.** `UnpromptedAbortScenarioTest#storesAbortWithoutRecoveryIfItsLearnerIsSilent` and `FailedResolverScenarioTest#recoversAcceptedProposalWithoutWaitingForSlowCoordinator`, each with a mutation.
+The lossy runs of the latter class no longer killed the mutation of [failed-resolver-delays-abort](failed-resolver-delays-abort.md), which now has a scripted test.
 
 **Earlier attempts to reproduce it** had too little load or too short an outage: `regional` on 25 and 50 real nodes, whose kills took 2 or 3 nodes, 400 simulated nodes at 7.5% of the load, and a kill of 9 of 20 at a slowdown of 10.
 [Recoveries that wait for a lost shard](dead-shard-starves-recovery.md), [a backlog of aborts](declines-delay-settlement.md) and [of orphans](orphans-exceed-settlement-capacity.md) were fixed on the way.
