@@ -24,6 +24,10 @@ A revocation that is always dated a minute ahead covers only D up to a minute. I
 `credential create` and `createMemberInvite` would need the output of `revoke`, as a new claim in the invite. Every program that revokes and reissues, as the docs advise for a change of rights,
 would issue dead invites until it stores that output for each subject. Issuing through the network changes the same calls. Neither was built.
 
+**Failed attempt.** Without a new claim, a node can refuse both histories only by ending every credential of the subject, whatever its date. That was built, and it ends the postdated credential.
+But the subject can then never return: a revoked node stays out with its new invite, and no member can resolve a started ID with a new credential, as the docs promise. Released revocations would end the invites issued since, too.
+`reachesEveryNodeOverLossyLinksAndSparesLaterCredential` and `revokedNodeThatKeepsRunningLosesItsShardsUntilItHasNewCredential` failed.
+
 The cutoff already follows the revoker's own clock, so the bug needs a second machine's clock, or one that was corrected in between.
 
 **Tests.** `CredentialEndToEndTest#revocationEndsCredentialInUseFromIssuerWithFastClock`. `RevocationScenarioTest#revocationEndsUnusedCredentialFromIssuerWithFastClock` is expected to fail.
