@@ -40,6 +40,7 @@ import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
@@ -206,12 +207,7 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     awaitLocks(KEY, 0, nodeA, nodeB);
     writes.remove();
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
-    for (int index = 0; index < disks.size(); index++) {
-      cluster.getNodes().get(index).restoreFiles(disks.get(index));
-    }
-    runSeconds(1);
-    cluster.getNodes().forEach(SimulatedNode::start);
-    runSeconds(30);
+    restoreAllNodes(disks);
 
     recoverShards();
 
@@ -590,12 +586,7 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
           .send(node.getHost().getPeer(), Message.newBuilder().setRegisterRequest(abandon));
     }
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
-    for (int index = 0; index < disks.size(); index++) {
-      cluster.getNodes().get(index).restoreFiles(disks.get(index));
-    }
-    runSeconds(1);
-    cluster.getNodes().forEach(SimulatedNode::start);
-    runSeconds(30);
+    restoreAllNodes(disks);
 
     recoverShards();
 
@@ -670,6 +661,15 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     return NodeState.listStoredRows(node, NodeStore.Table.REGISTERS, getReceiptKey(id)).stream()
         .map(row -> row.getRegisters(0))
         .anyMatch(register -> Records.isCommit(register.getAccepted()) && !register.hasChosen());
+  }
+
+  private void restoreAllNodes(List<DiskImage> disks) {
+    for (int index = 0; index < disks.size(); index++) {
+      cluster.getNodes().get(index).restoreFiles(disks.get(index));
+    }
+    runSeconds(1);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(30);
   }
 
   private void restartOwners(List<SimulatedNode> owners) {
