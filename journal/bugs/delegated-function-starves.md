@@ -22,6 +22,8 @@ that reads a busy read-only key, so a rerun keeps 5 s if its member has any writ
 - Among six such functions, a transfer with a timeout of 8 s can still be refused: one of 20 was, with 2 of 60 seeds, and none with 12 s.
   A delegate that released a rerun's locks at once, if the function had outlasted them before, was built. It cut the refusals in 200 seeds from 13 of 4,000 transfers to 3.
   It was dropped: first executions still hold the keys, and a function with one slow execution would lose its locks for the whole call.
+  A new priority for a read-only member's call, after its function had outlasted its locks, was built too. A transfer was then refused with 1 of 400 seeds, and without it with 3 of 160.
+  It was dropped, because those counts hardly differ and a refusal remains.
   `transfersWithShortTimeoutCommitAmongSlowFunctionsOfReadOnlyMember` is expected to fail.
 - A member with a writing right can still hold a read-only key for 5 s at a time, in reruns.
 - A repeated request starts at the end of the queue, and the delegate compares the queue's length with 12 s.
