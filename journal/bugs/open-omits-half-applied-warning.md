@@ -10,4 +10,6 @@ Plain `recover` said "nothing to revive" and exited with 0, while every shard wa
 **Fix.** The prompt names the half applied transactions. Plain `recover` says that the shards await the comparison, names `--open`, and exits with 1.
 It also says so after a revival, and names a shard that awaits an import; those exit with 0.
 
-**Test.** `ClosedAdoptionCommandsTest`.
+**An import opened them too,** without that warning, if its full export had no record. It now opens only the shards that await an import and no comparison.
+
+**Tests.** `ClosedAdoptionCommandsTest`, with two mutations.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.quorate.api.ExportSummary;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.status.NetworkStatus;
@@ -38,7 +39,7 @@ final class ShardOpening {
       String exportedId = ExportOrigin.findNetworkId(export.network());
       checkArgument(
           networkId.equals(exportedId)
-              || findAwaitingConfigurations(client.getNetworkStatus()).stream()
+              || client.getNetworkStatus().findClosedConfigurations().stream()
                   .noneMatch(Configuration::getAwaitsImport),
           "nothing was imported: the export %s, but network %s has shards that await its own export; to load this one, pass --keep-closed, and then run 'quorate recover --invite FILE --open'",
           exportedId == null ? "names no network" : "is of network " + exportedId,
@@ -51,7 +52,7 @@ final class ShardOpening {
    * each to {@code output}.
    */
   static void openShards(QuorateClient client, Consumer<String> output) throws IOException {
-    openShards(client, /* maxGeneration= */ Long.MAX_VALUE, output);
+    openShards(client, /* maxGeneration= */ Long.MAX_VALUE, ShardOpening::awaitsOpening, output);
   }
 
   /** Returns the highest generation of epochs in the network. Each revival starts a higher one. */
@@ -64,19 +65,34 @@ final class ShardOpening {
 
   /**
    * Like the other overload, after an import that began in {@code maxGeneration}. A shard of a
-   * later revival may lack the import's earlier batches, and stays closed.
+   * later revival may lack the import's earlier batches, and stays closed. So does an adopted shard
+   * whose copies have not been compared, because an import does not accept half applied commits.
    */
   static void openShards(QuorateClient client, long maxGeneration, Consumer<String> output)
+      throws IOException {
+    openShards(
+        client,
+        maxGeneration,
+        configuration -> configuration.getAwaitsImport() && !configuration.getAwaitsAdoptionCheck(),
+        output);
+  }
+
+  private static void openShards(
+      QuorateClient client,
+      long maxGeneration,
+      Predicate<Configuration> isSelected,
+      Consumer<String> output)
       throws IOException {
     long startNanos = System.nanoTime();
     Set<String> openedShards = new TreeSet<>();
     Set<Long> reportedShards = new HashSet<>();
     while (true) {
       NetworkStatus status = client.getNetworkStatus();
-      List<Configuration> closed = findAwaitingConfigurations(status);
+      List<Configuration> closed =
+          status.findClosedConfigurations().stream().filter(isSelected).toList();
       status.nodes().stream()
           .flatMap(node -> node.getRoles().stream())
-          .filter(role -> awaitsOpening(role.getConfiguration()))
+          .filter(role -> isSelected.test(role.getConfiguration()))
           .forEach(role -> reportedShards.add(role.getConfiguration().getRoute().getShard()));
       // The owners of a closed shard's successor may not have reported its configuration yet.
       boolean isConfirmed =
@@ -104,10 +120,6 @@ final class ShardOpening {
       }
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
-  }
-
-  private static List<Configuration> findAwaitingConfigurations(NetworkStatus status) {
-    return status.findClosedConfigurations().stream().filter(ShardOpening::awaitsOpening).toList();
   }
 
   private static boolean awaitsOpening(Configuration configuration) {

@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.node.QuorateNode;
 import org.quorate.node.state.LatestCommits;
@@ -22,11 +25,13 @@ import org.quorate.transport.EventLoop;
 /** The recover command on an adoption whose comparison has found a half applied commit. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
 class ClosedAdoptionCommandsTest extends EmbeddedNetwork {
   private static final int NODE_COUNT = 12;
 
   @Test
   void recoverNamesOpenOptionWhichWarnsOfHalfAppliedTransactions() throws Exception {
+    startNetwork(NODE_COUNT);
     adoptCopiesFromDifferentTimes();
     String inviteOption = "--invite=" + root.resolve("invite");
 
@@ -43,8 +48,24 @@ class ClosedAdoptionCommandsTest extends EmbeddedNetwork {
         .contains("nothing to revive");
   }
 
-  private void adoptCopiesFromDifferentTimes() throws IOException {
+  @Test
+  void importOfEmptyExportOpensNoAdoptedShard() throws Exception {
     startNetwork(NODE_COUNT);
+    String inviteOption = "--invite=" + root.resolve("invite");
+    Path export = root.resolve("export.jsonl");
+    runCommand(ExitCodes.SUCCESS, "export", inviteOption, export.toString());
+    List<String> lines = Files.readAllLines(export);
+    String lastLine =
+        Iterables.getLast(lines).replaceFirst("\"record_count\":[0-9]+", "\"record_count\":0");
+    Files.write(export, List.of(lines.get(0), lastLine));
+    adoptCopiesFromDifferentTimes();
+
+    runCommand(ExitCodes.SUCCESS, "import", inviteOption, export.toString());
+
+    assertThat(getStatus().findClosedConfigurations()).isNotEmpty();
+  }
+
+  private void adoptCopiesFromDifferentTimes() throws IOException {
     List<Integer> ports = nodes.stream().map(QuorateNode::getListenPort).toList();
     closeNodes();
     nodes.clear();

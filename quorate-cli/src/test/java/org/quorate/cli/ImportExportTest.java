@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
@@ -42,6 +43,7 @@ import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.TransactionIdTag;
+import org.quorate.testing.KnownBugError;
 
 /** The commands against embedded nodes on loopback. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -83,6 +85,25 @@ class ImportExportTest {
                 .filter(line -> line.startsWith("{\"key"))
                 .sorted())
         .isEqualTo(lines.stream().sorted().toList());
+  }
+
+  @Test
+  @ExpectedToFail(value = "marker-keeps-imported-base", withExceptions = KnownBugError.class)
+  void incrementDeletesRecordOfBaseThatWasImportedAfterIt() throws IOException {
+    String source = startNetwork();
+    String target = startNetwork();
+    String base = directory.resolve("base.jsonl").toString();
+    String increment = directory.resolve("increment.jsonl").toString();
+    runCommand("put", source, "item/a", "old");
+    runCommand("export", source, "--prefix=item/", base);
+    runCommand("delete", source, "item/a");
+    runCommand("export", source, "--since=" + base, increment);
+
+    for (String file : List.of(increment, base, increment)) {
+      assertThat(runCommand("import", target, "--overwrite-older", file).exitCode()).isZero();
+    }
+
+    KnownBugError.throwIf(runCommand("get", target, "item/a").output().contains("old"));
   }
 
   /** The export's timestamp and the ID are those of nodes whose clocks were an hour ahead. */

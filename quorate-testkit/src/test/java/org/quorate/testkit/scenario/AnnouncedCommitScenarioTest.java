@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.Permission;
@@ -44,6 +45,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -488,30 +490,59 @@ class AnnouncedCommitScenarioTest extends ShardedScenario {
                 getStoredRecord(decisionOwners.get(0), getReceiptKey(call.id())).getTimestamp() + 1)
             .build();
     installRecords(List.of(kept));
+
+    assertThat(keepBranches()).containsOnly(ReviveReply.Result.DONE);
+
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "keep-expires-own-commits", withExceptions = KnownBugError.class)
+  void idOfKeptBranchStaysCommittedAfterItsKeyHasChangedAgain() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    Call call = startCommit(client, createRemoteId(client), createBlindPut("7"));
+    assertCommitted(call);
+    assertCommitted(startCommit(client, createBlindPut("8")));
+    runSeconds(5);
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    decisionOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    runSeconds(15);
+
+    keepBranches();
+
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "8");
+    Outcome outcome = resolveOutcome(call.id());
+    KnownBugError.throwIf(outcome == Outcome.EXPIRED);
+    assertThat(outcome).isEqualTo(Outcome.COMMITTED);
+  }
+
+  /** Revives each shard without a quorum as the kept branch of a conflict. */
+  private List<ReviveReply.Result> keepBranches() {
     SimulatedClient operator = cluster.addClient();
 
+    List<ReviveReply.Result> results = new ArrayList<>();
     for (RevivalPlan plan : RevivalPlan.createPlans(operator.getNetworkStatus())) {
       Configuration.Builder configuration = plan.configuration().toBuilder();
       configuration.setPendingRevival(
           configuration.getPendingRevival().toBuilder()
               .setKeptRoute(requireNonNull(plan.lostRoute()).wire()));
-      assertThat(
-              operator
-                  .startRevival(
-                      new RevivalPlan(
-                          configuration.build(),
-                          plan.lostRoute(),
-                          plan.missingOwners(),
-                          plan.survivors(),
-                          plan.divergedPeers(),
-                          plan.hasOnlyFormerOwners(),
-                          plan.isNetworkKnown()))
-                  .awaitResult())
-          .isEqualTo(ReviveReply.Result.DONE);
+      results.add(
+          operator
+              .startRevival(
+                  new RevivalPlan(
+                      configuration.build(),
+                      plan.lostRoute(),
+                      plan.missingOwners(),
+                      plan.survivors(),
+                      plan.divergedPeers(),
+                      plan.hasOnlyFormerOwners(),
+                      plan.isNetworkKnown()))
+              .awaitResult());
     }
 
-    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
-    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    return results;
   }
 
   /**
