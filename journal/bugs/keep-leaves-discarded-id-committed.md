@@ -11,6 +11,9 @@ The revival made a receipt of it, and took a later write of its key as proof tha
 **Fix.** The coordinator names the configuration that has decided, as nodes do, and an owner on another branch ignores the outcome. A release names none, because it holds on every branch.
 The other messages that a client sends without a route's branch are progress, barriers, read intents and hints, none of which stores an outcome or a record.
 
+**The first fix was incomplete.** Another independent test showed it again with an owner that had restarted and was waiting for its quorum, because only acting replicas compared the origin.
+Every replica whose rows take the outcome now does. One that may be behind accepts a later epoch of its own branch, and any origin that one of its successors accepts.
+
 **Cost.** About 15 bytes in each announcement.
 
-**Test.** `RivalResumptionScenarioTest#idOfDiscardedBranchIsNotCommittedAfterItsAnnouncementToKeptBranch`, and its mutation.
+**Test.** `RivalResumptionScenarioTest#idOfDiscardedBranchIsNotCommittedAfterItsAnnouncementToKeptBranch`, with and without the restart, and its two mutations. No test has a sealed replica.

@@ -26,6 +26,7 @@ import org.quorate.node.replica.Availability;
 import org.quorate.node.replica.BackgroundBudget;
 import org.quorate.node.replica.Configurations;
 import org.quorate.node.replica.DrainMode;
+import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ReplicaTable;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.replica.StartLineage;
@@ -58,8 +59,10 @@ import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.CredentialRejection;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Revocation;
 import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
 
 /**
@@ -335,11 +338,23 @@ public final class NodeStateMachine implements MessageHandler {
     return message.hasOutcomeOrigin()
         && Iterables.any(
             replicas.getReplicas(),
-            replica ->
-                replica.isActing()
-                    && !replica.getStored().hasSuccessors()
-                    && QuorumOrigins.lacksState(
-                        replica.getRoute().wire(), message.getOutcomeOrigin()));
+            replica -> isOnOtherBranch(replica, message.getOutcomeOrigin()));
+  }
+
+  private boolean isOnOtherBranch(Replica replica, QuorumOrigin origin) {
+    Route route = replica.getRoute().wire();
+    if (replica.isActing() && !replica.getStored().hasSuccessors()) {
+      return QuorumOrigins.lacksState(route, origin);
+    }
+    // This replica may be behind its chain, but a resumption or a handoff passes its rows on.
+    return !replica.getStored().getRetired()
+        && replica == replicas.findWritableReplica(Shards.getStart(replica.getShard()))
+        && QuorumOrigins.contradictsOrigin(route, origin)
+        && Iterables.all(
+            replica.getStored().getSuccessors().getConfigurationsList(),
+            successor ->
+                !Shards.overlaps(successor.getRoute().getShard(), origin.getShard())
+                    || QuorumOrigins.contradictsOrigin(successor.getRoute(), origin));
   }
 
   private void routeMessage(Peer sender, Message message) {

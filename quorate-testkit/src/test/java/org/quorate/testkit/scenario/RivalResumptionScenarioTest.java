@@ -168,8 +168,9 @@ class RivalResumptionScenarioTest extends ConflictScenario {
   }
 
   /** A node that is an owner in both branches gets the announcements of the fork's clients. */
-  @Test
-  void idOfDiscardedBranchIsNotCommittedAfterItsAnnouncementToKeptBranch() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idOfDiscardedBranchIsNotCommittedAfterItsAnnouncementToKeptBranch(boolean hasRestarted) {
     growNetworkAndCommit(5);
     startFork(nodeA, nodeB, 0);
     Call call = startCommit(forkClient, createBlindPut("late"));
@@ -177,8 +178,13 @@ class RivalResumptionScenarioTest extends ConflictScenario {
         awaitMessage(Messages.ANNOUNCEMENT.and(Messages.matchSenders(forkClient))).message();
     assertCommitted(call);
     SimulatedClient client = addClientOf(nodeC);
+    if (hasRestarted) {
+      realNodes.forEach(SimulatedNode::restart);
+      runSeconds(1);
+      assertThat(realNodes).noneMatch(ConflictScenario::isServing);
+    }
     sendMessage(client, realNodes, announcement.toBuilder());
-    runSeconds(1);
+    runSeconds(hasRestarted ? 30 : 1);
     assertCommitted(startCommit(client, createBlindPut("bob")));
 
     removeNetworkFaults();
