@@ -184,7 +184,7 @@ class RivalResumptionScenarioTest extends ConflictScenario {
       assertThat(realNodes).noneMatch(ConflictScenario::isServing);
     }
     sendMessage(client, realNodes, announcement.toBuilder());
-    runSeconds(hasRestarted ? 30 : 1);
+    runSeconds(1);
     assertCommitted(startCommit(client, createBlindPut("bob")));
 
     removeNetworkFaults();
