@@ -75,11 +75,11 @@ An independent, model-run review read each changed test, invariant and mutation 
 | Weaker | What it no longer detects | Smallest repair |
 |---|---|---|
 | `HttpProgressTest#watchDeliversBesideReadsOfItsBusyKey` | A reread takes 2 s, not 30 s. Reads wait for at most 5 s, so the original form still starves, and [the bug](bugs/http-watch-starved-by-own-reads.md) is only narrowed | Done: the original form is an expected failure |
-| `OrphanOverloadScenarioTest#resolvesIdsAndWrites...` | It permits 25% of refusals, not 5%, and repeats a write only after all locks are gone. The earlier limit held by chance, and the check of each refusal's cause is new | A limit near the measured sum, and the repetition before the wait |
-| `SettlementBoundScenarioTest#admitsNoMoreDeclines...` | Admission may fall from 40 to 29 a second | The earlier rate, as a mean of several seeds |
+| `OrphanOverloadScenarioTest#resolvesIdsAndWrites...` | It permits 25% of refusals, not 5%, and repeats a write only after all locks are gone. The earlier limit held by chance, and the check of each refusal's cause is new | Done: it permits none, as seeds 1 to 20 measure. It now is the strict form, which it had duplicated |
+| `SettlementBoundScenarioTest#admitsNoMoreDeclines...` | Admission may fall from 40 to 29 a second | Done: a mean of three seeds. Eight measured 43 to 52 |
 | `DeadlineClockTest`, for `delayedRequestDoesNotCommitAtGatewayWithSlowerClock` | The skew was a minute. The replacement passed with any limit below 30 minutes, and the product's is 1 s | Done: a skew of 60 s |
 | `ForkedOutcomeScenarioTest` | Both tests of a refused write that a real decision shard has chosen were gone. A stored proposal [can still apply in part](bugs/fork-commits-refused-write.md) | Done: an expected failure with `CarriedProposal` |
-| `RandomRevivalTest#commitsNoBrokenAttempt...`, `RandomLockBreakTest` | No orphan has an accepted `COMMIT`. Only scripted scenarios now reach the delivery and the breaks of stored proposals | Carried proposals for the 4 orphans |
+| `RandomRevivalTest#commitsNoBrokenAttempt...`, `RandomLockBreakTest` | No orphan has an accepted `COMMIT`. Only scripted scenarios now reach the delivery and the breaks of stored proposals | Done: each has a second test with carried proposals. In `RandomLockBreakTest` it has no other fault and no large value, and 49 seeds pass |
 | `DecisionInvariant` | Stricter for this release's proposals. A carried one may now be abandoned without a break, and any recovery's proposal with a revocable write is exempt | Done: only the injected ballot is exempt, and only after a break |
 | The mutation "Accepts alone prove a commit" | `OpenAttempt.publishReply` still withholds the accepts of a carried proposal, and no mutation removes that | Done: `mutations/carried-proposals.toml` |
 
@@ -112,12 +112,12 @@ An independent, model-run review read each changed or removed test, checker, mod
 | Weaker | What it no longer detects | Smallest repair |
 |---|---|---|
 | `GatewayFaultTest#delayedRequestWithoutDeadlineDoesNotCommit` | It holds the request for 30 s, not 10 s. An ID that is 24 s old still gets its whole `timeout_ms`, up to 60 s, so it can commit after the bound | End the timeout at the ID's age of 30 s, and test it with paused owners |
-| `ConflictObserver` | It follows the product, and excuses the outage of every conflict. Such runs are now more frequent, and have no final audit | Keep the older chain in those runs, and continue |
-| `ForkedFloorScenarioTest` | The fork may get a raise of one copy. Two real copies answer too, so nothing shows that its reply does not count in that round | Drop the raises of one real copy, and assert that c waits |
+| `ConflictObserver` | It follows the product, and excuses the outage of every conflict. Such runs are now more frequent, and have no final audit | Done: see [the attribution](known-issue-attribution.md) |
+| `ForkedFloorScenarioTest` | The fork may get a raise of one copy. Two real copies answer too, so nothing shows that its reply does not count in that round | Done: `raiseAtForkAndOneRealCopyDoesNotCutChain`, with a mutation |
 | `OrphanBacklogTest` | It compared with the product's new constant, so a limit of 0 or of `MAX_DELAY_MILLIS` passed | Done: it asserts 350 |
-| `SaturatedOwnerScenarioTest`, adds to one record | The slowdown of 16 became 14 in a plain test and 19 in the expected failure. The fix was measured only at 16 | A mutation that keeps the backups, and that the test at 14 kills |
-| `RestoreTest#returningOldNodeCommitsNothing...` | It writes only after the notice has arrived, so it misses a commit before that | Start the write before the wait |
-| `LostBreakScenarioTest#breakSettlesWithOutcomeOfOrphan` | One owner with the break suffices, where all had to list it | Require a quorum |
+| `SaturatedOwnerScenarioTest`, adds to one record | The slowdown of 16 became 14 in a plain test and 19 in the expected failure. The fix was measured only at 16 | Done: the test at 14 kills a mutation that keeps the backups |
+| `RestoreTest#returningOldNodeCommitsNothing...` | It writes only after the notice has arrived, so it misses a commit before that | Done: the write starts before the wait |
+| `LostBreakScenarioTest#breakSettlesWithOutcomeOfOrphan` | One owner with the break suffices, where all had to list it | Done: a quorum must have it |
 
 | Accepted | Verdict |
 |---|---|

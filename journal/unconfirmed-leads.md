@@ -37,13 +37,12 @@ Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These ol
 
 - `SourceCopy.finishIfSourceIsUnchanged`, the stalled queue of `JobWindow`, and the missing space margin below 7 owners have no
   test of their own.
-- `admitsNoMoreDeclinesThanItCanSettle` is near its lower bound of admitted IDs, so an unrelated change can break it.
 - `ForkedOutcomeScenarioTest#forkStopsAfterItsLookupAtRefusingOwner` misses its state with seeds 4 and 5, where the fork never sends the write to the other shard.
 - In one run of `SiblingProcessTest` on loaded cores, `leave` refused the last node of a machine 6 s after another machine had started. That one was not yet eligible, perhaps because
   the sibling that relayed its probe had just left. The test now waits for its eligibility.
 - `RandomRevivalTest` does not excuse [revival-half-applies](bugs/revival-half-applies.md) where a lost outcome leaves no evidence. Its seed 4 showed that at 0a6fa955, so a change of timing can fail a seed.
 - `AgedOutageScenarioTest#shortOutageOfThreeOwnersCopiesNoOldOutcome` fails with seeds 3 and 4. There the other shard loses only one owner, whose substitute makes the documented small copy after 36 s.
-- The traffic bound of `formsALargeNetwork` held on its own seed but not on seeds 2 and 4, so an unrelated change can break it.
+- The bound on activations in `formsALargeNetwork` holds on [19 of 20 seeds](bugs/checks-that-cannot-fail.md), so an unrelated change can break it.
 - The benchmark divides its figures for each node by the number of nodes that answered at its start, which is too low under overload.
 
 ## Restores, revivals and gateways

@@ -67,11 +67,21 @@ The fault test's checks are below. Each patch was temporary, in a run of 3 nodes
 
 **Tests on real processes under load.** At e277d388, the nine classes or cases that the review had named as most likely to fail by chance ran 20 times each, at a load of about 20 to 80 on 32 cores. None failed.
 
+**Tests that passed on their seed only.** The review named five. Four ran with seeds 1 to 20 at 8468f7d7 or a little later.
+
+| Test | Passes | Diagnosis |
+|---|---|---|
+| `learnerAnnouncesAbortWhoseProposalItHasMissed` | 20 | |
+| `resolvesIdsAndWritesLockedRecordsDuringBacklog`, with no refusal permitted | 20 | |
+| `admitsNoMoreDeclinesThanItCanSettle` | 20 | |
+| `formsALargeNetworkWithoutPilingShardsOnTheFirstOwners` | 17 | With seeds 18 and 20, the first 10 s had 1,098 and 1,150 bytes a second, and each of the next six periods below 390. The last moves had no `handoff` message left, so the test took the network for idle. It now also looks for their final merge. With seed 14, the founder had 71 activations, and the limit is 69. Seeds 1, 18 and 20 gave it 69, 50 and 58, and no other node over 51. That limit is unchanged |
+| `RandomRunTest` | Not run with other seeds | It permits 2 known issues in 200 seeds. At [8 conflicts in 1,000](../random-seeds.md#with-no-chain-that-prevails), one in five sets of 200 has more, so an unrelated change can break it |
+
 **Limits.**
 
 - The invariants on agreement pause from a rollback outside the fault model until the cluster has settled. That part of the
   history is checked [without the answers that a known issue discards](../known-issue-attribution.md).
-- `simulate` makes no operator's call but a revocation. `RandomRevivalTest` revives shards, `RandomAdoptionScenarioTest` adopts backups, and `RandomConflictScenarioTest`
+- `simulate` makes no operator's call but a revocation and `recover --keep`. `RandomRevivalTest` revives shards, `RandomAdoptionScenarioTest` adopts backups, and `RandomConflictScenarioTest`
   forks a majority. All three run without the invariants on messages. [Other gaps](../random-run-coverage.md#what-is-left) remain.
 - The monitor does not bound an ID that only a member's notice has reported, or whose delegate has locked nothing at a quorum.
 - The fault test sees the receipt lock of a public Java client only by a query after its call, so it misses one that has ended.

@@ -20,4 +20,4 @@ In the simulator, the copies of votes and accepts were over half of the owners' 
 **What remains.** The confirmation still makes such an add cost more than one to a record of its own, and that load is now at the owners' capacity: of 12 further runs, three refused 1, 1 and 51 adds.
 Keeping the backups off for 30 s, even after the owners had withdrawn their limit, changed no count in 8 seeds. The profile was not rerun on real nodes. How much the [barriers of snapshots](hot-record-snapshots-fail.md) lower the capacity was not measured.
 
-**Tests.** In `SaturatedOwnerScenarioTest`, `oneRecordTakesAddsThatWouldOverloadBackups` covers the fix at a slowdown of 14. `oneRecordTakesAsManyAddsAsDistinctRecords` is expected to fail at 19.
+**Tests.** In `SaturatedOwnerScenarioTest`, `oneRecordTakesAddsThatWouldOverloadBackups` covers the fix at a slowdown of 14, and kills its mutation. `oneRecordTakesAsManyAddsAsDistinctRecords` is expected to fail at 19.

@@ -1,21 +1,28 @@
-# Seed 910729 commits nothing for 30 s after its faults
+# Seed 910729 committed nothing for 30 s after its faults
 
-**Open.** Found by 2,000 new random seeds at e081b48a.
+**Diagnosed, and not reproduced at a later commit.** Found by 2,000 new random seeds at e081b48a.
 
-**How it showed.** `simulate --seed 910729` at e081b48a commits nothing for 30 s after its faults have ended.
+**How it showed.** `simulate --seed 910729` at e081b48a commits nothing for 30 s after its faults have ended, at second 27.1. Its links take 50 to 300 ms.
 
-**Cause.** Its trace at e081b48a shows a sum of delays. The faults end at second 27.1.
+**Cause.** Three delays add up in its trace at e081b48a.
 
-| Second | Event |
+| Seconds | Event |
 |---|---|
-| 19.7 to 25.5 | Of 7 owners, one is removed, one loses its disk, one finds its store corrupt, and one restarts |
-| 38.4 | The first votes of epoch 6, from only three owners |
-| 45.1 and 48.7 | The first votes of epochs 7 and 8, from four and seven owners |
-| 47.4 | The check's first call ends as unknown |
-| 58.5 | Its second call commits, after waiting behind the locks of the first |
+| 19.7 to 25.5 | Of 7 owners, one is removed, and two lose their stores while a successor is elected. Three accept it. The fourth intact owner restarts |
+| 26.0 to 36.5 | That owner has merged the others after 1.5 s, and then [waits 10.5 s](../../docs/protocol/restart.md) for the removed one |
+| 36.5 to 45.1 | The accepted successor names three ended incarnations, so it [has to resume too](interrupted-handoff-resumes-twice.md) |
+| 46.1 to 47.4 | The check's first call proposes its 16 writes, and times out during the handoff that replaces the removed owner |
+| 49.0 to 55.5 | A recovery has to deliver those writes. The four owners that had them answer none for 4 s, while they acknowledge them to the client. Three recoveries then preempt each other |
+| 58.5 | The second call, which has waited for those locks, commits |
 
-Why the first epoch took 13 s is not known. The seed passes at 901e8598, which is no evidence of a fix, because a seed replays only at its own commit.
+**State.** The first two delays are unchanged, and within the bound. The third needs a proposal that carries its writes, which [only an earlier release stores](../conditional-writes.md).
+Why those owners answered so late was not traced to a line.
 
-**Fix to try.** Find what the resumption waits for between seconds 25.5 and 38.4.
+| Time from the last fault to a commit, with that order forced | e081b48a | With conditional writes |
+|---|---|---|
+| Links of 50 to 300 ms, 52 runs | 19 to 22 s | 19 to 24 s |
+| The same after a call that leaves its proposal, 20 runs | 22 to 24 s | 22 to 25 s |
+| The same with links of 300 ms, 20 runs | 27 to 28 s | 28 s |
 
-**Test.** None. A scenario at 41e12a85 had those four faults at those intervals, delays of 50 to 300 ms, and 12 functions a second on one key. On 40 seeds, the first commit came after 12 to 17 s.
+**Test.** `InterruptedHandoffScenarioTest#resumesWithinBoundIfOwnersLoseDisksDuringElection` forces the first two delays and leaves an orphan.
+No scenario reproduced the slow recovery, even at e081b48a, so no test shows that it is gone.

@@ -45,8 +45,8 @@ would limit its shards, or one message would have to abort many IDs. Neither was
 `resolvesIdsAndWritesLockedRecordsDuringBacklog` and `recoversAwaitedLockBeforeOlderLocks` cover the fix.
 The first required all 40 writes to commit, which its seed did by chance: a change that adds three messages to each commit left 39, with 2 of 5 seeds.
 A limit of 2 refusals was chance too: seeds 1 to 8 had 0 to 14, and 4 of 10 exceeded it. A trace showed the slow owner's rejections.
-The test now runs four seeds. Each refusal must follow an owner's report of overload, its repetition must commit, and at most a quarter of the writes may be refused.
-Without the fix, 6 of 8 seeds fail the other assertions, and the two others refuse 18 and 20 of 40. `refusesNoWriteDuringBacklog` has the strict form, with eight seeds.
+Without the fix, 6 of 8 seeds failed the other assertions, and the two others refused 18 and 20 of 40.
+Seeds 1 to 20 now refuse none, so the test requires all 40 again, with eight seeds.
 
 **Open conditions.** An owner fails while thousands of IDs have no outcome, and the remaining quorum needs a node that is many times slower. The IDs that nobody asks for settle late. So did one ID of 6,068 when
 the nodes of a bare quorum [had several times more work than they could do](regional-late-settlement.md).

@@ -156,7 +156,8 @@ class RestoreTest {
     importExport(restored.getInvite());
     QuorateNode returned = startNode("old", oldInvite);
 
-    assertStopsCommitting(returned);
+    assertThat(putRecord(member).isCommitted()).isFalse();
+    waitForRestoreNotice(returned);
     assertThat(connectClient(restored.getInvite()).getRecord(KEY).getString()).isEqualTo("ada");
 
     restored.close();
@@ -175,7 +176,8 @@ class RestoreTest {
 
     startNode("new", invite);
 
-    assertStopsCommitting(returned);
+    waitForRestoreNotice(returned);
+    assertThat(putRecord(member).isCommitted()).isFalse();
   }
 
   /** No old node has an address in the invite of the restore, so none gets a notice. */
@@ -191,11 +193,10 @@ class RestoreTest {
     KnownBugError.throwIf(putRecord(member).isCommitted());
   }
 
-  private void assertStopsCommitting(QuorateNode node) throws Exception {
+  private static void waitForRestoreNotice(QuorateNode node) throws Exception {
     while (!node.getStatus().getWarningsList().toString().contains("has replaced this network")) {
       Thread.sleep(20);
     }
-    assertThat(putRecord(member).isCommitted()).isFalse();
   }
 
   private TransactionResult putRecord(Invite invite) throws IOException {

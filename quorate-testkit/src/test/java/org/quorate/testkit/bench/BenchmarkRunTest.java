@@ -193,7 +193,8 @@ class BenchmarkRunTest {
     testbed.waitUntilReady();
     JsonNode footprint = testbed.measureFootprint(Duration.ofSeconds(10));
     // The limit on traffic is for an idle network, and the last moves may fall into the first 10 s.
-    if (footprint.path("message_bytes_per_second_by_kind").has("handoff")) {
+    JsonNode bytesByKind = footprint.path("message_bytes_per_second_by_kind");
+    if (bytesByKind.has("handoff") || bytesByKind.has("delta_request")) {
       footprint = testbed.measureFootprint(Duration.ofSeconds(10));
     }
 

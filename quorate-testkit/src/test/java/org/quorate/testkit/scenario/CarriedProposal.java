@@ -5,6 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Peer;
@@ -23,12 +28,14 @@ import org.quorate.testkit.simulation.network.SimulatedHost;
  * attempt with read-locked writes: an accepted COMMIT that carries them. Owners take such writes
  * only at a recovery's ballot, which later recoveries treat like the coordinator's.
  */
-final class CarriedProposal implements MessageObserver {
+public final class CarriedProposal implements MessageObserver {
   private final SimulatedCluster cluster;
   private final SimulatedClient injector;
   private final Table<Long, ByteString, KeyChange> writes = HashBasedTable.create();
   private final UnaryOperator<KeyChange> writeEditor;
+  private final Set<Long> recoveredAttemptIds = new HashSet<>();
   private int maxAttemptCount = 1;
+  private Predicate<RegisterRequest> isReplaceable = request -> true;
 
   private CarriedProposal(
       SimulatedCluster cluster, SimulatedClient injector, UnaryOperator<KeyChange> writeEditor) {
@@ -64,6 +71,34 @@ final class CarriedProposal implements MessageObserver {
     replacement.start();
   }
 
+  /**
+   * Replaces each proposal that has no voted key and precedes the recovery of its attempt. The
+   * first recovery uses the injected ballot too, so it is delayed by {@code maxDelayMillis}. All
+   * values must be inline.
+   */
+  public static void replaceUncontestedProposals(SimulatedCluster cluster, long maxDelayMillis) {
+    CarriedProposal replacement =
+        new CarriedProposal(cluster, cluster.addClient(), UnaryOperator.identity());
+    Map<Long, Boolean> choicesByAttemptId = new HashMap<>();
+    cluster
+        .holdMessages(envelope -> envelope.message().getOutcomeRequest().getStartsRecovery())
+        .setDelayMillis(() -> maxDelayMillis);
+    replacement.maxAttemptCount = Integer.MAX_VALUE;
+    replacement.isReplaceable =
+        request ->
+            choicesByAttemptId.computeIfAbsent(
+                request.getAttemptId(),
+                id ->
+                    !replacement.recoveredAttemptIds.contains(id)
+                        && replacement.hasAllWrites(request));
+    replacement.start();
+  }
+
+  private boolean hasAllWrites(RegisterRequest request) {
+    return request.getProposal().getConditionsList().stream()
+        .allMatch(condition -> writes.contains(request.getAttemptId(), condition.getKey()));
+  }
+
   private void start() {
     cluster.getNetwork().addObserver(this);
     cluster.dropMessages(envelope -> isReplaced(envelope.message()));
@@ -80,6 +115,11 @@ final class CarriedProposal implements MessageObserver {
 
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
+    if (message.getOutcomeRequest().getStartsRecovery()) {
+      recoveredAttemptIds.add(message.getOutcomeRequest().getAttemptId());
+    } else if (Ballots.isRecovery(message.getRegisterReply().getBallot())) {
+      recoveredAttemptIds.add(message.getRegisterReply().getAttemptId());
+    }
     LockRequest request = message.getLockRequest();
     for (LockRequest.Entry entry : request.getEntriesList()) {
       if (entry.getMode() == LockRequest.Mode.UPGRADE
@@ -113,7 +153,8 @@ final class CarriedProposal implements MessageObserver {
     RegisterRequest request = message.getRegisterRequest();
     return request.hasProposal()
         && writes.containsRow(request.getAttemptId())
-        && !Ballots.isRecovery(request.getBallot());
+        && !Ballots.isRecovery(request.getBallot())
+        && isReplaceable.test(request);
   }
 
   private RegisterRequest.Builder addWrites(RegisterRequest request) {

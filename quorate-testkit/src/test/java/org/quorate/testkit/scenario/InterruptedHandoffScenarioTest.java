@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,10 @@ import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
 
-/** All three owners stop. C is lost, B restarts at a new address, and a fourth node joins. */
+/**
+ * Unless a test says otherwise, all three owners stop. C is lost, B restarts at a new address, and
+ * a fourth node joins.
+ */
 class InterruptedHandoffScenarioTest extends Scenario {
   @Test
   void resumesWithinBoundWithoutPendingHandoff() {
@@ -128,6 +132,47 @@ class InterruptedHandoffScenarioTest extends Scenario {
     interruptGrowthWithManyLocks(Duration.ofMillis(300));
 
     assertCommitWithinBound();
+  }
+
+  /**
+   * Of seven owners, one is lost and two lose their disks while they accept a successor. The last
+   * one of the majority restarts, and has to resume both epochs. The first call in the next epoch
+   * leaves its locks behind.
+   */
+  @Test
+  void resumesWithinBoundIfOwnersLoseDisksDuringElection() {
+    startCluster(
+        7,
+        createSettings()
+            .withLinks(LinkModel.createUniform(Duration.ofMillis(50), Duration.ofMillis(300))));
+    List<SimulatedNode> owners = new ArrayList<>(cluster.getOwners(KEY));
+    owners.remove(6).crash();
+    SimulatedNode restarted = owners.remove(5);
+    restarted.restart();
+    cluster.addNode();
+    owners.remove(
+        findNode(
+            awaitMessage(matchMessage(message -> message.getSuccessorRequest().hasSuccessors()))
+                .sender()));
+    for (SimulatedNode node : owners.subList(2, 4)) {
+      node.crash();
+      node.wipeDisk();
+      node.start();
+    }
+    runSeconds(2);
+    restarted.restart();
+    cluster.setBootstrapNodes(owners);
+    SimulatedClient orphan = cluster.addClient();
+    orphan.setTimeout(SETTLE_BOUND);
+    MessageRule writes = dropMessages(Messages.CHANGE.and(Messages.matchSenders(orphan)));
+    long startMillis = cluster.getQueue().getMillis();
+    runSeconds(8);
+    startCommit(orphan, createBlindPut("0"));
+    awaitMatches(writes, 1);
+    orphan.crash();
+
+    Duration orphanDelay = Duration.ofMillis(cluster.getQueue().getMillis() - startMillis);
+    assertThat(measureFirstCommitDelay().plus(orphanDelay)).isLessThanOrEqualTo(SETTLE_BOUND);
   }
 
   private void interruptGrowthWithManyLocks(Duration minDelay) {

@@ -247,7 +247,8 @@ class LostBreakScenarioTest extends MemberScenario {
     runSeconds(2);
     assertThat(cluster.getOwners(KEY))
         .allMatch(owner -> countUnsettledBreaks(owner) <= 1)
-        .anyMatch(owner -> countUnsettledBreaks(owner) == 1);
+        .filteredOn(owner -> countUnsettledBreaks(owner) == 1)
+        .hasSizeGreaterThan(cluster.getOwners(KEY).size() / 2);
 
     dropMessages(orphanOutcomes.and(matchMessage(Message::hasOutcomeAnnouncement)));
     writes.remove();

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -16,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
-import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.commit.CommitStep;
@@ -75,27 +72,11 @@ class OrphanOverloadScenarioTest extends Scenario {
     KnownBugError.throwIf(!unsettledHosts.isEmpty());
   }
 
-  /** The slow owner admits no call while its jobs wait. The app repeats such a write once. */
   @Test
   void resolvesIdsAndWritesLockedRecordsDuringBacklog() {
-    int refusedCount = 0;
-    for (long seed = 1; seed <= 4; seed++) {
-      orphanIds.clear();
-      List<TransactionRequest> refusedRequests =
-          writeDuringBacklog(ClusterSettings.createDefault(seed));
-      refusedCount += refusedRequests.size();
-      waitUntilUnlocked();
-      refusedRequests.forEach(request -> assertCommitted(startCommit(request)));
-    }
-
-    assertThat(refusedCount).isLessThanOrEqualTo(40);
-  }
-
-  @Test
-  void refusesNoWriteDuringBacklog() {
     for (long seed = 1; seed <= 8; seed++) {
       orphanIds.clear();
-      assertThat(writeDuringBacklog(ClusterSettings.createDefault(seed))).isEmpty();
+      writeDuringBacklog(ClusterSettings.createDefault(seed));
     }
   }
 
@@ -106,30 +87,20 @@ class OrphanOverloadScenarioTest extends Scenario {
         .isTrue();
   }
 
-  /** Resolves 40 IDs and writes 40 locked keys. Returns the requests that were not admitted. */
-  private List<TransactionRequest> writeDuringBacklog(ClusterSettings settings) {
+  /** Asserts that 40 IDs resolve, and that 40 writes of locked keys commit. */
+  private void writeDuringBacklog(ClusterSettings settings) {
     startOrphansBesideSlowOwner(settings);
     cluster.getNodes().get(0).crash();
     List<PendingResult<Outcome>> outcomes = new ArrayList<>();
-    Map<Call, TransactionRequest> requestsByCall = new LinkedHashMap<>();
-    List<Envelope> rejections =
-        watchMessages(
-            Messages.matchMessage(
-                message -> message.hasOverloaded() || message.getAdmissionReply().hasLimit()));
+    List<Call> writes = new ArrayList<>();
 
     for (int index = ORPHAN_COUNT - 1; index > 0; index -= 75) {
       outcomes.add(cluster.addClient().startResolveOutcome(orphanIds.get(index)));
-      TransactionRequest request = createPutOfOrphanKey(index - 1);
-      requestsByCall.put(startCommit(request), request);
+      writes.add(startCommit(createPutOfOrphanKey(index - 1)));
     }
 
     assertThat(outcomes).extracting(PendingResult::awaitResult).containsOnly(Outcome.ABORTED);
-    requestsByCall.keySet().removeIf(write -> write.awaitResult().isCommitted());
-    requestsByCall.keySet().forEach(write -> assertRefused(write, RefusalReason.UNAVAILABLE));
-    assertThat(requestsByCall.keySet())
-        .extracting(write -> write.client().getHost())
-        .isSubsetOf(rejections.stream().map(Envelope::recipient).toList());
-    return List.copyOf(requestsByCall.values());
+    writes.forEach(Scenario::assertCommitted);
   }
 
   @Test

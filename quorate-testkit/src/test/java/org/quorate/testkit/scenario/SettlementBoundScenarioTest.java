@@ -25,6 +25,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -36,6 +37,7 @@ class SettlementBoundScenarioTest extends ShardedScenario {
   private static final int ORPHAN_COUNT = 20;
   private static final int LOAD_COUNT = 5_000;
   private static final int MAX_LOAD_COUNT = 7_000;
+  private static final int RATE_SEED_COUNT = 3;
 
   /** The last 3 s of the load, beside which the vanishing client starts more transactions. */
   private static final int LATE_ORPHAN_LOAD_COUNT = 600;
@@ -51,6 +53,14 @@ class SettlementBoundScenarioTest extends ShardedScenario {
 
   /** Whether the clients of the load leave every abort to the nodes. */
   private boolean dropsClientAborts;
+
+  private ClusterSettings settings = createSettings();
+
+  /**
+   * The sum of the sizes of {@link #loadIds} after the first {@link #LOAD_COUNT} calls of each
+   * load.
+   */
+  private int admittedCount;
 
   @Test
   void settlesOrphansAfterManyDeclines() {
@@ -69,13 +79,23 @@ class SettlementBoundScenarioTest extends ShardedScenario {
     assertThat(countLateIds(orphans)).isZero();
   }
 
+  /** Admission closes for seconds at a time, so its rate is a mean of several seeds. */
   @Test
   void admitsNoMoreDeclinesThanItCanSettle() {
-    List<TransactionId> orphans = leaveOrphansAfterLoad(CPU_SLOWDOWN, (call, key) -> call.cancel());
+    for (int index = 0; index < RATE_SEED_COUNT; index++) {
+      settings = ClusterSettings.createDefault(createSettings().seed() + index);
+      loadIds.clear();
+      pendingCommits.clear();
 
-    assertThat(loadIds).hasSizeGreaterThan(LOAD_COUNT / 5);
-    assertThat(orphans).hasSizeGreaterThan(ORPHAN_COUNT);
-    assertThat(countLateIds(Iterables.concat(orphans, loadIds))).isZero();
+      List<TransactionId> orphans =
+          leaveOrphansAfterLoad(CPU_SLOWDOWN, (call, key) -> call.cancel());
+
+      assertThat(loadIds).hasSizeGreaterThan(LOAD_COUNT / 5);
+      assertThat(orphans).hasSizeGreaterThan(ORPHAN_COUNT);
+      assertThat(countLateIds(Iterables.concat(orphans, loadIds))).isZero();
+    }
+
+    assertThat(admittedCount / RATE_SEED_COUNT).isGreaterThan(LOAD_COUNT / 5);
   }
 
   @Test
@@ -117,8 +137,8 @@ class SettlementBoundScenarioTest extends ShardedScenario {
       double cpuSlowdown, BiConsumer<TransactionContext, String> finish) {
     startCluster(
         3,
-        createSettings()
-            .withLinks(LinkModel.createUniform(Duration.ofMillis(250), Duration.ofMillis(300))));
+        settings.withLinks(
+            LinkModel.createUniform(Duration.ofMillis(250), Duration.ofMillis(300))));
     Iterator<SimulatedClient> clients = Iterators.cycle(addClients(4));
     SimulatedClient vanishing = addClient();
     long shard = getRoute().getShard();
@@ -164,6 +184,7 @@ class SettlementBoundScenarioTest extends ShardedScenario {
         startLateOrphan(vanishing, shard, "late/" + index, orphans);
       }
       cluster.runFor(Duration.ofMillis(5));
+      admittedCount += index == LOAD_COUNT - 1 ? loadIds.size() : 0;
     }
     if (!locksOrphansFirst) {
       orphans.addAll(startReads(vanishing, shard, orphanKeys));

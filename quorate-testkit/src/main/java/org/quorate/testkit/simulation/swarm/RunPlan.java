@@ -76,6 +76,12 @@ record RunPlan(
 
   /** Returns this plan with {@code kind} as its first fault and as half of the later ones. */
   RunPlan emphasizeFault(FaultKind kind, long minFaultPhaseMillis) {
+    return replaceFaults(
+        faults.stream().flatMap(other -> Stream.of(kind, other)).toList(), minFaultPhaseMillis);
+  }
+
+  /** Returns this plan with {@code newFaults}, and at least 3 nodes. */
+  RunPlan replaceFaults(List<FaultKind> newFaults, long minFaultPhaseMillis) {
     return new RunPlan(
         Math.max(nodeCount, 3),
         maxDelayMillis,
@@ -89,7 +95,7 @@ record RunPlan(
         faultGapMillis,
         maxFaultMillis,
         triggeredFraction,
-        faults.stream().flatMap(other -> Stream.of(kind, other)).toList(),
+        newFaults,
         workload,
         cpuSlowdowns,
         hasMembers,
