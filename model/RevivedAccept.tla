@@ -12,12 +12,15 @@ VARIABLES accepted, \* by each decision owner: "none", "commit", or "abandon" at
           chosen,   \* by the lost chain
           informed, \* the decision owners that have stored that outcome
           evidence, \* the outcome that the owners of the attempt's keys can still show
+          record,   \* at the first informed owner of a key: "locked", "applied" or "overwritten"
+          isRead,   \* whether a snapshot or a waiter has returned the attempt's write
           survivors, isRestored,
           result    \* of the revived shard
 
 Init ==
   /\ accepted = [owner \in Owners |-> "none"] /\ chosen = "none" /\ informed = {}
   /\ evidence = "none" /\ survivors = {} /\ result = "none" /\ isRestored = FALSE
+  /\ record = "locked" /\ isRead = FALSE
 
 AcceptCommit(owner) ==
   /\ accepted[owner] = "none"
@@ -35,13 +38,28 @@ AnnounceOutcome ==
   /\ chosen # "none" /\ informed' \in {informed \cup {owner} : owner \in Owners} \cup {informed}
   /\ evidence' \in {chosen, "none"} /\ UNCHANGED <<accepted, chosen>>
 
+ApplyCommit == chosen = "commit" /\ record = "locked" /\ record' = "applied" /\ UNCHANGED isRead
+
+OverwriteRecord == record = "applied" /\ record' = "overwritten" /\ UNCHANGED isRead
+
+(* A reader can count the accepts before any owner of the key knows the outcome. *)
+ReadCommit ==
+  /\ chosen = "commit" /\ (record # "locked" \/ Weakening = "ReadCommitUnknownToOwners")
+  /\ isRead' = TRUE /\ UNCHANGED record
+
+(* The search before the merge reads the records and the applied commits of each reachable node. *)
+IsFoundBySearch ==
+  CASE Weakening = "InformedOwnerIsUnreachable" -> FALSE
+    [] Weakening = "IgnoreAppliedCommits" -> record = "applied"
+    [] OTHER -> record # "locked"
+
 HasAcceptQuorum(owners) == {owner \in owners : accepted[owner] = "commit"} \in Quorums
 
 (* An owner returns from a backup that precedes the attempt. *)
 RestoreOwner(owner) ==
   /\ chosen # "none" /\ ~isRestored /\ isRestored' = TRUE
   /\ accepted' = [accepted EXCEPT ![owner] = "none"] /\ informed' = informed \ {owner}
-  /\ UNCHANGED <<chosen, evidence, survivors, result>>
+  /\ UNCHANGED <<chosen, evidence, record, isRead, survivors, result>>
 
 TrustsAccept(owners) ==
   CASE Weakening = "TrustMinorityAccept" -> TRUE
@@ -51,8 +69,9 @@ TrustsAccept(owners) ==
 
 Revive(owners) ==
   LET values == {accepted[owner] : owner \in owners}
-  IN /\ survivors' = owners /\ UNCHANGED <<accepted, chosen, informed, evidence, isRestored>>
+  IN /\ survivors' = owners /\ UNCHANGED <<accepted, chosen, informed, evidence, record, isRead, isRestored>>
      /\ result' = IF owners \cap informed # {} THEN chosen
+                  ELSE IF IsFoundBySearch THEN "commit"
                   ELSE IF "abandon" \in values \/ "commit" \notin values THEN "abandon"
                   ELSE IF evidence # "none" /\ Weakening # "IgnoreEvidence" THEN evidence
                   ELSE IF TrustsAccept(owners) THEN "commit" ELSE "abandon"
@@ -63,10 +82,14 @@ Next ==
      \/ /\ ~isRestored
         /\ (\E owner \in Owners : AcceptCommit(owner)) \/ (\E quorum \in Quorums : ChooseAbandon(quorum))
            \/ AnnounceOutcome
-        /\ UNCHANGED <<survivors, result, isRestored>>
+        /\ UNCHANGED <<record, isRead, survivors, result, isRestored>>
+     \/ /\ ApplyCommit \/ OverwriteRecord \/ ReadCommit
+        /\ UNCHANGED <<accepted, chosen, informed, evidence, survivors, result, isRestored>>
      \/ \E owners \in SUBSET Owners : Revive(owners)
 
 AbandonStays == chosen = "abandon" => result # "commit"
+
+ReadCommitStays == isRead => result # "abandon"
 
 KnownCommitStays ==
   (chosen = "commit" /\ result = "abandon") =>

@@ -23,4 +23,4 @@ A line then keeps only its distance from its floor. That also covers the export 
 That, and a version above the new floor, are imported versions ahead of the clock; see [restore-lowers-versions](restore-lowers-versions.md).
 The floors change nothing for [restored-chain-skips-high-version](restored-chain-skips-high-version.md), whose lines are outside an export or from a network without floors.
 
-**Tests.** `EmptyShardImportTest` and `VersionFloorsTest`, with two mutations.
+**Tests.** `EmptyShardImportTest` and `VersionFloorsTest`, with two mutations. `VersionFloorsTest#olderExportRaisesVersionAfterImportOfLinesWithoutFloors` is expected to fail.

@@ -39,7 +39,7 @@ so the other writes apply and the ID is expired (`RevivedAcceptScenarioTest#comp
 **Fixed within a bound: the applied key has changed again.** A record names only its last writer, so the search found nothing, and the attempt was abandoned. A node now stores the attempt
 of each commit that it applies for another decision shard (`AppliedCommits`), and the search reads those too (`completesCommitWhoseAppliedKeyHasChangedAgain`). The entries are in 256 ring buffers of 256, by the receipt's position.
 A shard without a quorum commits nothing, so its last entries stay, unless the network has so many shards that others share its ring. That costs one write of about 40 bytes at each owner for such a commit, with no sync of its own,
-at most 3 MB on a node, and a third scan. A damaged page of that table makes the store count as rolled back. The model has no search, so it is unchanged.
+at most 3 MB on a node, and a third scan. A damaged page of that table makes the store count as rolled back. `model/RevivedAccept.tla` has the search, without eviction.
 
 The attempt is still abandoned, and listed, if no running node has the entry: all that applied it have left, or have applied 256 later commits of that ring while no owner of the locked key learned the outcome.
 `completesCommitWhoseAppliedKeyHasChangedAgainAndLostAllItsOwners` is expected to fail. Two options for that are not built:

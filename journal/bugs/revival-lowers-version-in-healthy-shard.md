@@ -1,6 +1,6 @@
 # A revival lowered a version in another shard
 
-**Fixed.** Found by seed 2 of `RandomRevivalTest`, after an unrelated change had shifted its messages.
+**Partly fixed.** Found by seed 2 of `RandomRevivalTest`, after an unrelated change had shifted its messages.
 
 **How it showed.** A snapshot returned version 1 of a key in a healthy shard. The decision shard of that commit then lost its majority, and after the revival the key had version 0.
 
@@ -20,6 +20,10 @@ It forwards the `COMMIT` to the key's owners, whose next grant shows it. That ad
 | The waiter waits for the learner's announcement. A member that coordinates its own attempt does this | 30 |
 | The waiter forwards the outcome. Chosen | 66 |
 | The same, with no wait for a commit of the key's own shard. Rejected, because that shard may split | 54 |
+
+**What remains.** One owner of the key satisfies the rule. If it stops before another learns the commit, the revival finds no evidence, and the version falls although its shard has kept a quorum.
+An independent, model-run review found that, and reproduced it for a snapshot and a function. Left to try: a reader waits until a quorum of the key's owners shows the commit.
+`RevivedAcceptScenarioTest#revivalLowersNoReadVersionAfterLossOfOnlyInformedKeyOwner` is expected to fail. `model/RevivedAccept.tla` has the rule, and this case as `InformedOwnerIsUnreachable`.
 
 **Tests.** `RevivedAcceptScenarioTest#revivalOfDecisionShardLowersNoVersionThatSnapshotHasShown` and `#revivalOfDecisionShardLowersNoVersionThatFunctionHasRead`.
 `LockingReadScenarioTest#waitersCommitInOrderWithNoAnnouncementAndNoRetry` now lets the forwarded outcomes pass, and expects the owners to have applied them.

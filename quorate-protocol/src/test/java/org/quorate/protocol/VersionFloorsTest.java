@@ -9,8 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.wire.ReplacedChain;
 import org.quorate.protocol.wire.Route;
+import org.quorate.testing.KnownBugError;
 
 class VersionFloorsTest {
   private static final long TIMESTAMP =
@@ -74,6 +76,20 @@ class VersionFloorsTest {
 
     assertThat(List.of(exportedVersion, firstVersion, secondVersion)).isSorted();
     assertThat(thirdVersion).isGreaterThan(secondVersion);
+  }
+
+  /** The second import is of a selection or of an export of 0.3.0, which state no floors. */
+  @Test
+  @ExpectedToFail(value = "restore-lowers-versions", withExceptions = KnownBugError.class)
+  void olderExportRaisesVersionAfterImportOfLinesWithoutFloors() {
+    long exportedVersion = 1;
+    long firstVersion = importIntoEmptyShard(exportedVersion, List.of(), /* revivalMinute= */ 1);
+    long secondVersion = importIntoEmptyShard(firstVersion, List.of(), /* revivalMinute= */ 2);
+
+    long thirdVersion = importIntoEmptyShard(exportedVersion, List.of(), /* revivalMinute= */ 3);
+
+    assertThat(List.of(exportedVersion, firstVersion, secondVersion)).isSorted();
+    KnownBugError.throwIf(thirdVersion <= secondVersion);
   }
 
   @Test

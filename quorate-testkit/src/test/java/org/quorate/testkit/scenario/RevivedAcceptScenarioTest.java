@@ -442,6 +442,43 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     SimulatedClient writer = addClient();
     SimulatedClient reader = addClient();
     assertCommitted(startCommit(writer, createRemoteId(writer), createBlindPut("7")));
+    LongAccumulator readVersion = startVersionRead(reader);
+    runSeconds(2);
+    loseOwnersAndRecover(decisionOwners.subList(0, 4));
+
+    assertThat(addClient().readSnapshot(List.of(KEY)).get(KEY).getVersion())
+        .isGreaterThanOrEqualTo(readVersion.get());
+  }
+
+  /** One owner of {@link #KEY} has applied the commit, and stops before any other learns it. */
+  @Test
+  @ExpectedToFail(
+      value = "revival-lowers-version-in-healthy-shard",
+      withExceptions = KnownBugError.class)
+  void revivalLowersNoReadVersionAfterLossOfOnlyInformedKeyOwner() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    dropMessages(
+        matchRecipients(decisionOwners.subList(4, 7))
+            .and(Messages.COMMIT_PROTOCOL.or(Messages.OUTCOME)));
+    dropMessages(
+        Messages.OUTCOME.or(Messages.REPAIR).and(matchRecipients(keyOwners.subList(1, 7))));
+    SimulatedClient reader = addClient();
+    SimulatedClient writer = addClient();
+    assertCommitted(startCommit(writer, createRemoteId(writer), createBlindPut("7")));
+    waitUntil(() -> getStoredRecord(keyOwners.get(0), KEY).getVersion() == 2);
+    // With 3 owners cut off, each quorum of grants includes the informed owner.
+    cluster.blockLinks(List.of(reader), keyOwners.subList(4, 7));
+    LongAccumulator readVersion = startVersionRead(reader);
+    runSeconds(2);
+    keyOwners.get(0).crash();
+    loseOwnersAndRecover(decisionOwners.subList(0, 4));
+
+    KnownBugError.throwIf(
+        addClient().readSnapshot(List.of(KEY)).get(KEY).getVersion() < readVersion.get());
+  }
+
+  /** Starts a function that reads {@link #KEY}. The result stays 1 until that read returns. */
+  private LongAccumulator startVersionRead(SimulatedClient reader) {
     LongAccumulator readVersion = new LongAccumulator(Math::max, 1);
     startTransaction(
         reader,
@@ -454,11 +491,7 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
                   transaction.cancel();
                 },
                 () -> {}));
-    runSeconds(2);
-    loseOwnersAndRecover(decisionOwners.subList(0, 4));
-
-    assertThat(addClient().readSnapshot(List.of(KEY)).get(KEY).getVersion())
-        .isGreaterThanOrEqualTo(readVersion.get());
+    return readVersion;
   }
 
   /** A delegate draws its ID in the shard of its member's, so a revival covers both. */
