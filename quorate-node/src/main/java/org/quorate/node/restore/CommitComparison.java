@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.quorate.node.state.LatestCommits;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.WritePrefixes;
 import org.quorate.protocol.wire.AdoptionPageReply;
 
@@ -31,7 +32,7 @@ final class CommitComparison {
   /** The latest timestamps of writes for which no receipt has been added. */
   private final NavigableSet<Long> unmatchedTimestamps = new TreeSet<>();
 
-  private long revivalTimestamp;
+  private final Map<Long, Long> revivalTimestampsByShard = new HashMap<>();
   private long deletionTimestamp;
   private long lostWriteTimestamp;
 
@@ -70,7 +71,9 @@ final class CommitComparison {
     for (AdoptionPageReply.Entry receipt : page.getEntriesList()) {
       unmatchedTimestamps.remove(receipt.getTimestamp());
       for (char prefix : WritePrefixes.decodePrefixes(receipt.getPrefixes())) {
-        if (timestampsByPrefix[prefix] < receipt.getTimestamp()) {
+        if (timestampsByPrefix[prefix] < receipt.getTimestamp()
+            && findTimestamp(revivalTimestampsByShard, prefix, WritePrefixes.PREFIX_COUNT)
+                < receipt.getTimestamp()) {
           lostWriteTimestamp = Math.max(lostWriteTimestamp, receipt.getTimestamp());
         }
       }
@@ -79,19 +82,53 @@ final class CommitComparison {
 
   /**
    * Returns the timestamp of the latest commit that lacks a write or its receipt, or 0. It ignores
-   * those that a revival has reported, and those that precede the copy of every shard.
+   * those that a revival may have caused, and those that precede the copy of every shard.
    */
   long findIncompleteCommit() {
-    long unmatched = unmatchedTimestamps.isEmpty() ? 0 : unmatchedTimestamps.last();
+    long unmatched = findLostReceipt();
     long latest =
         Math.max(lostWriteTimestamp, unmatched > deletionTimestamp + MARGIN_MICROS ? unmatched : 0);
     long earliestCopyTimestamp = Collections.min(timestampsByShard.values());
-    return latest > Math.max(revivalTimestamp, earliestCopyTimestamp - MARGIN_MICROS) ? latest : 0;
+    return latest > earliestCopyTimestamp - MARGIN_MICROS ? latest : 0;
+  }
+
+  /**
+   * Returns the latest timestamp without a receipt, or 0. A revival expires receipts in any shard,
+   * so an earlier one counts only if its own shard has neither a later commit nor a later revival.
+   */
+  private long findLostReceipt() {
+    long latest = unmatchedTimestamps.isEmpty() ? 0 : unmatchedTimestamps.last();
+    if (latest > Collections.max(revivalTimestampsByShard.values())) {
+      return latest;
+    }
+    long lostTimestamp = 0;
+    for (int index = 0; index < LatestCommits.RANGE_COUNT; index++) {
+      long timestamp = latestTimestampsByRange[index];
+      if (unmatchedTimestamps.contains(timestamp)
+          && timestamp > findTimestamp(revivalTimestampsByShard, index, LatestCommits.RANGE_COUNT)
+          && timestamp > findTimestamp(timestampsByShard, index, LatestCommits.RANGE_COUNT)) {
+        lostTimestamp = Math.max(lostTimestamp, timestamp);
+      }
+    }
+    return lostTimestamp;
+  }
+
+  /**
+   * Returns the highest value of the shards that overlap one of {@code rangeCount} equal ranges.
+   */
+  private static long findTimestamp(Map<Long, Long> valuesByShard, int rangeIndex, int rangeCount) {
+    long timestamp = 0;
+    for (Map.Entry<Long, Long> entry : valuesByShard.entrySet()) {
+      if (Shards.overlaps(entry.getKey(), (long) rangeCount + rangeIndex)) {
+        timestamp = Math.max(timestamp, entry.getValue());
+      }
+    }
+    return timestamp;
   }
 
   private void addShard(AdoptionPageReply page) {
-    revivalTimestamp =
-        Math.max(revivalTimestamp, TimeUnit.MILLISECONDS.toMicros(page.getRevivalMillis()));
+    revivalTimestampsByShard.merge(
+        page.getShard(), TimeUnit.MILLISECONDS.toMicros(page.getRevivalMillis()), Math::max);
     deletionTimestamp =
         Math.max(
             deletionTimestamp, TimeUnit.MILLISECONDS.toMicros(page.getDeleteWatermarkMillis()));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.Shards;
@@ -71,6 +72,26 @@ class CommitComparisonTest {
             .build());
 
     assertThat(comparison.findIncompleteCommit()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void revivalExplainsOnlyLossInItsOwnShard(boolean lacksReceipt, boolean isLowShardRevived) {
+    addWrites(EARLIER_TIMESTAMP, TIMESTAMP);
+    comparison.addWrites(
+        AdoptionPageReply.newBuilder()
+            .setShard(isLowShardRevived ? LOW_SHARD : HIGH_SHARD)
+            .setRevivalMillis(TimeUnit.MICROSECONDS.toMillis(TIMESTAMP) + 1)
+            .build());
+    if (lacksReceipt) {
+      comparison.addLatestCommits(
+          AdoptionPageReply.newBuilder().putLatestCommitTimestamps(0, TIMESTAMP).build());
+    } else {
+      comparison.addReceipts(createPage(HIGH_SHARD, TIMESTAMP, LOW_SHARD, HIGH_SHARD).build());
+    }
+    comparison.addReceipts(createPage(LOW_SHARD, EARLIER_TIMESTAMP, LOW_SHARD).build());
+
+    assertThat(comparison.findIncompleteCommit()).isEqualTo(isLowShardRevived ? 0 : TIMESTAMP);
   }
 
   private void addWrites(long lowTimestamp, long highTimestamp) {
