@@ -140,3 +140,31 @@ An independent, model-run review read each changed or removed test, checker, mod
 | [postdated-id-passes-import](bugs/postdated-id-passes-import.md) | Holds without a horizon. **Not for an error below a minute**, whose horizon is known and ignored. Left to try: the shard stays closed until its clock has passed that horizon |
 | [revival-lowers-version-in-healthy-shard](bugs/revival-lowers-version-in-healthy-shard.md), [live-backup-half-applies](bugs/live-backup-half-applies.md), [orphan-tombstone-import-race](bugs/orphan-tombstone-import-race.md) | Each names a fix that is left to try: the snapshots' rule for waiters, the latest commit that two shards share, and a second read |
 | [restore-lowers-versions](bugs/restore-lowers-versions.md), [restored-chain-skips-high-version](bugs/restored-chain-skips-high-version.md), [typescript-partial-commit](bugs/typescript-partial-commit.md), [nested-transaction-on-thread](bugs/nested-transaction-on-thread.md) | Hold. The last three have a built attempt |
+
+## Evidence for a revival, and audited conflicts
+
+An independent, model-run review read each changed or removed test, checker, model and mutation from fd7ee2ee to "Let a revival explain a loss only in its own adopted shard". A verdict is from reading unless it says "Run".
+
+| Weaker | What it no longer detects | Smallest repair |
+|---|---|---|
+| `VersionFloorsTest#olderExportRaisesVersion...` | It passed only with floors as a new input. Run: without them, as in an export of 0.3.0, the version still falls | Done: the original form is an expected failure |
+| `SiblingProcessTest`, three tests of `leave` | They wait until the second machine is eligible, so none runs a `leave` before that | A test of that order |
+
+| Accepted | Verdict |
+|---|---|
+| Other expected failures that became plain tests, `BusyKeyScenarioTest`, `GatewayFaultTest`, `ReplyOrder`, `RandomRun`, the repairs of the two sections above | Stricter |
+| `AnnouncedCommitScenarioTest`, `ClientCrashAdmissionScenarioTest`, `RevivedStagingScenarioTest`, the mutation that names another test of `FailedResolverScenarioTest` | As strict or stricter. Run: the changed tests kill their 5 mutations |
+| `LockingReadScenarioTest`, `ConditionalWriteScenarioTest` | Deliberate: a waiter needs an owner that knows the commit. Run: the first kills its 2 mutations |
+| `StoreFixtureTest` | Deliberate, and as exact as before: every request under an ID of 0.1.0 is expired |
+| `QuorumMonitor`, `SettlementMonitor`, `ProgressCheck`, `ConflictObserver`, `RollbackObserver` | Deliberate: an ID from before a revival needs no receipt, but must resolve. Run: the audit fails if the rival's copies are revived |
+| `BenchmarkRunTest`, `Ordering.tla`, extracted setups | Same limits and assertions. The first skips its first 10 s in one more case |
+
+| Argument | Verdict |
+|---|---|
+| [revival-lowers-version-in-healthy-shard](bugs/revival-lowers-version-in-healthy-shard.md), called fixed | **Does not hold.** Run: the version falls if the only informed owner of the key stops too. `RevivedAccept.tla` now has the rule, the search and that case |
+| [revival-half-applies](bugs/revival-half-applies.md) | Holds for its first two cases. **Not for evidence that has left or was evicted**: both fixes are declined for their cost, unbuilt |
+| [live-backup-half-applies](bugs/live-backup-half-applies.md) | Holds for an earlier release's commit, unless every such adoption stays closed. **Not for a silent owner or an empty shard**, which have no argument and no test. Left to try: stay closed until `--open` |
+| [failed-revival-returns](bugs/failed-revival-returns.md), [orphan-tombstone-import-race](bugs/orphan-tombstone-import-race.md) | Neither is impossible: each names an unbuilt fix. Only the second has a failed attempt for its open case |
+| [reused-id-reported-committed](bugs/reused-id-reported-committed.md) | Holds while a function's retry must be reported as committed. Expiring it, as for 0.1.0, would end both histories with no wrong answer |
+| [postdated-credential-survives-revocation](bugs/postdated-credential-survives-revocation.md) | Holds for today's invites, with a built attempt |
+| [late-http-commit](bugs/late-http-commit.md), [postdated-id-passes-import](bugs/postdated-id-passes-import.md), [restored-copy-revives-refused-id](bugs/restored-copy-revives-refused-id.md), [restore-lowers-versions](bugs/restore-lowers-versions.md) | Hold, except for the lines without floors, whose export could be refused. The previous section's objections are met |
