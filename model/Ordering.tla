@@ -55,11 +55,7 @@ GetUnreadyAppends(a, k, t) ==
      IN /\ k \in GetAppendKeys(a) /\ Weakening # "AppendDoesNotWait"
         /\ ~locks[b][k].ready /\ Precedes(b, lowest, a, t)}
 
-(* ReadIntent.tla replaces these two. *)
-FollowsIntent(a, k, t) == FALSE
-GetReadMark(k) == 0
-
-FollowsUnreadyAppend(a, k, t) == GetUnreadyAppends(a, k, t) # {} \/ FollowsIntent(a, k, t)
+FollowsUnreadyAppend(a, k, t) == GetUnreadyAppends(a, k, t) # {}
 
 (* An attempt passes an unready append if it checks all of that one's unordered keys itself. *)
 GetBlockingAppends(a, k, t) ==
@@ -67,7 +63,7 @@ GetBlockingAppends(a, k, t) ==
     \/ locks[b][k].unorderedKeys = {}
     \/ ~(locks[b][k].unorderedKeys \subseteq GetAppendKeys(a)) /\ Weakening # "PassIgnoresOtherKeys"}
 
-IsBlocked(a, k, t) == GetBlockingAppends(a, k, t) # {} \/ FollowsIntent(a, k, t)
+IsBlocked(a, k, t) == GetBlockingAppends(a, k, t) # {}
 
 Init ==
   /\ phase = [a \in Attempts |-> "new"]
@@ -92,7 +88,7 @@ Grant(a, k) ==
   /\ phase[a] = "locking" /\ a \notin GetHolders(k)
   /\ k \in SharedKeys \/ GetHolders(k) \subseteq Committed
   /\ LET others == IF Weakening = "GrantIgnoresOtherTimestamps" THEN {} ELSE GetHolders(k)
-         grantTimestamp == Max({t0[a], 1 + GetReadMark(k)} \cup {1 + locks[b][k].maxTimestamp : b \in others})
+         grantTimestamp == Max({t0[a]} \cup {1 + locks[b][k].maxTimestamp : b \in others})
      IN locks' = [locks EXCEPT ![a][k] =
           [minTimestamp |-> t0[a], maxTimestamp |-> t0[a], grantTimestamp |-> grantTimestamp,
            ordered |-> grantTimestamp = t0[a] /\ ~FollowsUnreadyAppend(a, k, t0[a]),

@@ -55,14 +55,12 @@ final class LockVoter {
   private final OwnerContext context;
   private final LockTable locks;
   private final LockHolders holders;
-  private final ReadIntents intents;
   private final LockMemory memory;
 
   /** The timestamp of the version that a transaction last read from a key without writing. */
   private final Map<ByteString, Long> declinedTimestamps = new BoundedMap<>(MAX_DECLINED_KEY_COUNT);
 
-  LockVoter(OwnerContext context, LockHolders holders, ReadIntents intents) {
-    this.intents = intents;
+  LockVoter(OwnerContext context, LockHolders holders) {
     this.context = context;
     this.locks = context.rows().getLockTable();
     this.holders = holders;
@@ -142,7 +140,6 @@ final class LockVoter {
                               && !lock.isYoungerThan(request))));
     }
     vote.setRefusesWrite(kind == Vote.Kind.LATE && entry.getMode() == LockRequest.Mode.WRITE);
-    boolean followsIntent = intents.delayChange(request, entry);
     if (kind == Vote.Kind.ACKNOWLEDGED) {
       locks.acknowledgeWrite(row, request, entry);
     } else if (kind == Vote.Kind.GRANTED) {
@@ -158,7 +155,7 @@ final class LockVoter {
         vote.setBarrierHash(replica.getBarriers().getHash());
       }
       if (Records.isShared(entry.getChange())) {
-        describeSharedLocks(row, request, entry.getChange(), followsIntent, vote);
+        describeSharedLocks(row, request, entry.getChange(), vote);
       } else if (Records.isRecordRead(entry)) {
         describeRecord(row, predecessors, vote);
       }
@@ -351,7 +348,7 @@ final class LockVoter {
   }
 
   private static void describeSharedLocks(
-      LiveRow row, LockRequest request, Change change, boolean followsIntent, Vote.Builder vote) {
+      LiveRow row, LockRequest request, Change change, Vote.Builder vote) {
     long timestamp = Records.getOfferedTimestamp(request);
     if (vote.getMinTimestamp() > timestamp) {
       return;
@@ -368,13 +365,12 @@ final class LockVoter {
                 : Claims.compactClaims(base, Escrow.createClaim(change).build(), claims));
     if (change.hasAppend()) {
       List<RecordLock> blocking = Claims.getBlockingAppends(row, request).toList();
-      boolean isBlocked = followsIntent || !blocking.isEmpty();
-      vote.setUnordered(followsIntent || !Claims.getUnreadyAppends(row, request).isEmpty())
-          .setFollowsUnreadyAppend(isBlocked)
+      vote.setUnordered(!Claims.getUnreadyAppends(row, request).isEmpty())
+          .setFollowsUnreadyAppend(!blocking.isEmpty())
           .setFollowsWaitingAppend(
-              followsIntent
-                  || Iterables.any(blocking, lock -> !lock.getUnorderedKeyHashes().isEmpty()))
-          .setFollowsOnlyFloorChecks(isBlocked && Iterables.all(blocking, RecordLock::checksFloor));
+              Iterables.any(blocking, lock -> !lock.getUnorderedKeyHashes().isEmpty()))
+          .setFollowsOnlyFloorChecks(
+              !blocking.isEmpty() && Iterables.all(blocking, RecordLock::checksFloor));
     }
   }
 

@@ -43,13 +43,11 @@ final class ReadService {
   private final MemberQuota<HeldKey> memberReads;
   private final LockTable lockTable;
   private final LockHolders holders;
-  private final ReadIntents intents;
 
   /** The size of the replies that wait for a sync. */
   private int unsyncedReplyBytes;
 
-  ReadService(OwnerContext context, LockHolders holders, ReadIntents intents) {
-    this.intents = intents;
+  ReadService(OwnerContext context, LockHolders holders) {
     this.context = context;
     this.lockTable = context.rows().getLockTable();
     this.holders = holders;
@@ -66,12 +64,6 @@ final class ReadService {
     long timestamp = request.getTimestamp();
     checkArgument(
         timestamp >= 0 && timestamp < Records.TIMESTAMP_LIMIT, "invalid timestamp %s", timestamp);
-    if (request.getReleasesIntent()) {
-      request
-          .getEntriesList()
-          .forEach(entry -> intents.removeIntent(entry.getKey(), request.getIntentId()));
-      return;
-    }
     ReadReply.Builder reply = ReadReply.newBuilder();
     int replyBytes = 0;
     ReadReply.Builder floorReply = ReadReply.newBuilder();
@@ -87,15 +79,7 @@ final class ReadService {
         continue;
       }
       LiveRow row = context.rows().getRow(entry.getKey());
-      ReadReply.Entry answer =
-          request.getIntentId() != 0
-              ? answerIntent(sender, message, replica, row)
-              : answerOrHold(sender, message, entry, replica, row);
-      if (request.getMayUseIntent()
-          && (answer == null || answer.getIncomplete())
-          && hasWaitingAppend(row)) {
-        reply.setHasWaitingAppend(true);
-      }
+      ReadReply.Entry answer = answerOrHold(sender, message, entry, replica, row);
       if (answer == null) {
         continue;
       }
@@ -115,7 +99,7 @@ final class ReadService {
       long floor = floorReply.getEntries(floorReply.getEntriesCount() - 1).getLatestTimestamp();
       sendReply(sender, message.getRequestId(), floorReply, floor, false);
     }
-    if (reply.getEntriesCount() > 0 || reply.getHasWaitingAppend()) {
+    if (reply.getEntriesCount() > 0) {
       sendReply(sender, message.getRequestId(), reply, timestamp, request.getOmitValues());
     }
   }
@@ -128,60 +112,6 @@ final class ReadService {
         .setRecord(Record.newBuilder().setKey(key))
         .setLatestTimestamp(context.readMarks().raiseAppendFloor(Math.min(timestamp, maxFloor)))
         .build();
-  }
-
-  private ReadReply.@Nullable Entry answerIntent(
-      Peer sender, Message message, Replica replica, LiveRow row) {
-    ReadRequest request = message.getReadRequest();
-    long readId = request.getIntentId();
-    long timestamp = request.getTimestamp();
-    if (request.getLatestTimestampsOnly()) {
-      return createIncompleteAnswer(
-          replica, row, intents.findLatestTimestamp(replica, row, readId));
-    }
-    boolean hasIntent = intents.putIntent(sender, replica, row, readId, timestamp);
-    if (timestamp == 0) {
-      // This is the freshness check of the read.
-      return createIncompleteAnswer(
-          replica,
-          row,
-          Math.max(
-              intents.findLatestTimestamp(replica, row, readId),
-              context.readMarks().getRaisedFloor()));
-    }
-    context.readMarks().raiseMark(row.getPosition(), timestamp);
-    if (isOrderedByFloor(row, timestamp)) {
-      return createIncompleteAnswer(replica, row, /* latest= */ 0);
-    }
-    if (hasIntent) {
-      lockTable.putWaiter(
-          row.getKey(),
-          new LockTable.Ticket(LockTable.READ_PRIORITY, readId << 1),
-          message.getSerializedSize(),
-          changed -> retryIntent(sender, message, replica, changed));
-    }
-    return null;
-  }
-
-  /** Returns true if the request has left the queue. The reader repeats it after a handoff. */
-  private boolean retryIntent(Peer sender, Message message, Replica replica, LiveRow row) {
-    long timestamp = message.getReadRequest().getTimestamp();
-    if (!replica.isActive()) {
-      return true;
-    }
-    if (!isOrderedByFloor(row, timestamp)) {
-      return false;
-    }
-    ReadReply.Builder reply =
-        ReadReply.newBuilder().addEntries(createIncompleteAnswer(replica, row, /* latest= */ 0));
-    sendReply(sender, message.getRequestId(), reply, timestamp, false);
-    return true;
-  }
-
-  /** Returns whether no lock can commit at or below {@code timestamp} after a late predecessor. */
-  private static boolean isOrderedByFloor(LiveRow row, long timestamp) {
-    return Iterables.all(
-        listHoldingLocks(row, timestamp), lock -> lock.isReady() || lock.checksFloor());
   }
 
   private ReadReply.@Nullable Entry answerOrHold(
@@ -297,12 +227,9 @@ final class ReadService {
    * earlier one holds its lock for seconds, so a low rate of those suffices.
    */
   private static boolean needsBarrier(LiveRow row) {
-    return row.isBusy() || hasWaitingAppend(row);
-  }
-
-  private static boolean hasWaitingAppend(LiveRow row) {
-    return Iterables.any(
-        row.getLocks(), lock -> !lock.isCommitted() && !lock.getUnorderedKeyHashes().isEmpty());
+    return row.isBusy()
+        || Iterables.any(
+            row.getLocks(), lock -> !lock.isCommitted() && !lock.getUnorderedKeyHashes().isEmpty());
   }
 
   private static List<RecordLock> listHoldingLocks(LiveRow row, long timestamp) {

@@ -75,8 +75,7 @@ public final class RecordOwner {
     LockBreaker breaker = new LockBreaker(context);
     holders = new LockHolders(context, breaker, this::applyOutcome);
     releases = new ReleaseReporter(context.peer(), context.store());
-    ReadIntents intents = new ReadIntents(context);
-    reads = new ReadService(context, holders, intents);
+    reads = new ReadService(context, holders);
     listings = new ListService(context);
     changes = new ChangeService(context, budget);
     watches = new WatchService(context);
@@ -87,7 +86,7 @@ public final class RecordOwner {
     repairer = new RecordRepairer(context);
     breaks = new BreakAcceptor(context, holders, repairer, this::releaseRow);
     decisions = new DecisionOwner(context, this::applyOutcome);
-    voter = new LockVoter(context, holders, intents);
+    voter = new LockVoter(context, holders);
     lockRequests = new LockService(context, holders, voter, repairer, breaker, decisions);
     context.rows().setMergeListener(this::handleMerge);
     context.replicas().addListener(this::handleReplicaChange);

@@ -26,7 +26,6 @@ import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.protocol.wire.Voter;
 
 /**
@@ -117,16 +116,6 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
 
   /** Returns the request for the peers that own exactly {@code owned}. */
   protected abstract Message.Builder buildRequest(List<Target<T>> owned);
-
-  /** Returns {@code request} with a plain entry for each of {@code owned}. */
-  protected final Message.Builder createReadMessage(
-      ReadRequest.Builder request, List<Target<T>> owned) {
-    for (Target<T> target : owned) {
-      request.addEntries(
-          ReadRequest.Entry.newBuilder().setKey(target.key).setEpoch(target.getEpoch()));
-    }
-    return Message.newBuilder().setReadRequest(request);
-  }
 
   /** Handles a reply other than a route update. */
   protected abstract void handleReply(Peer sender, Message reply);

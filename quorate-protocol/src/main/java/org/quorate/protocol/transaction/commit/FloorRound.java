@@ -16,7 +16,7 @@ import org.quorate.protocol.wire.ReadRequest;
  * Asks for a majority of the floor's copies, each at a quorum of its owners. A reply is true if its
  * owner's floor is as expected. See model/FloorCopies.tla.
  */
-public final class FloorRound extends QuorumCall<Boolean> {
+final class FloorRound extends QuorumCall<Boolean> {
   private static final int MAX_SEND_COUNT = 3;
 
   private final long requestedFloor;
@@ -35,8 +35,7 @@ public final class FloorRound extends QuorumCall<Boolean> {
   }
 
   /** Creates a round that passes whether a majority has a floor below {@code timestamp}. */
-  public static FloorRound createCheck(
-      PeerContext context, long timestamp, Consumer<Boolean> callback) {
+  static FloorRound createCheck(PeerContext context, long timestamp, Consumer<Boolean> callback) {
     return new FloorRound(context, /* requestedFloor= */ 0, floor -> floor < timestamp, callback);
   }
 
@@ -47,7 +46,12 @@ public final class FloorRound extends QuorumCall<Boolean> {
 
   @Override
   protected Message.Builder buildRequest(List<Target<Boolean>> owned) {
-    return createReadMessage(ReadRequest.newBuilder().setTimestamp(requestedFloor), owned);
+    ReadRequest.Builder request = ReadRequest.newBuilder().setTimestamp(requestedFloor);
+    for (Target<Boolean> target : owned) {
+      request.addEntries(
+          ReadRequest.Entry.newBuilder().setKey(target.getKey()).setEpoch(target.getEpoch()));
+    }
+    return Message.newBuilder().setReadRequest(request);
   }
 
   @Override

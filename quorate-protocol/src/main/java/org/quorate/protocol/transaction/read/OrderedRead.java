@@ -39,7 +39,6 @@ public final class OrderedRead {
 
   private static final int MAX_LATE_ROUNDS_WITHOUT_BARRIER = 3;
   private static final int BUSY_KEY_COMMIT_COUNT = 8;
-  private static final int MAX_INTENT_COUNT = 2;
 
   private final PeerContext context;
   private final Set<ByteString> keys;
@@ -62,7 +61,6 @@ public final class OrderedRead {
   private Map<ByteString, Record> baseRecords = ImmutableMap.of();
 
   private @Nullable Validation validation;
-  private @Nullable ReadIntent intent;
   private Timer retryTimer = Timer.NONE;
   private Runnable onOvertaken = () -> {};
 
@@ -180,7 +178,6 @@ public final class OrderedRead {
   /** Ends the read without a callback. */
   public void cancel() {
     read.cancel();
-    closeIntent();
     retryTimer.cancel();
     if (validation != null) {
       validation.close();
@@ -192,34 +189,7 @@ public final class OrderedRead {
   private void startRead(long minTimestamp) {
     requiredVersions.clear();
     requiredTimestamp = 0;
-    closeIntent();
-    boolean mayUseIntent =
-        keys.size() > 1 && !skipsValidation && !defersValidation && retryCount < MAX_INTENT_COUNT;
-    read.setWaitingAppendListener(mayUseIntent ? this::startIntent : null);
     read.start(minTimestamp);
-  }
-
-  /** The appends of a chain keep their locks for seconds, so later ones would fail a validation. */
-  private void startIntent() {
-    read.cancel();
-    read.setWaitingAppendListener(null);
-    intent = new ReadIntent(context, keys);
-    intent.start(
-        read.getTimestamp(),
-        timestamp -> {
-          if (timestamp == 0) {
-            finish(null);
-          } else {
-            read.startFollowingLocks(timestamp);
-          }
-        });
-  }
-
-  private void closeIntent() {
-    if (intent != null) {
-      intent.close();
-      intent = null;
-    }
   }
 
   private void handleRecords(@Nullable Map<ByteString, Record> records) {
@@ -240,21 +210,11 @@ public final class OrderedRead {
       finishIfCurrent(records);
       return;
     }
-    if (intent != null) {
-      intent.awaitValidationId(
-          read.getTimestamp(), intentId -> startValidation(validatedKeys, records, intentId));
-      return;
-    }
     if (retryCount == 0 && needsBarrier()) {
       requestBarrier();
     }
-    startValidation(validatedKeys, records, /* intentId= */ 0);
-  }
-
-  private void startValidation(
-      Set<ByteString> validatedKeys, Map<ByteString, Record> records, long intentId) {
     context.countEvent("read_validations");
-    validation = new Validation(validatedKeys, records, intentId);
+    validation = new Validation(validatedKeys, records);
     validation.start();
   }
 
@@ -312,7 +272,7 @@ public final class OrderedRead {
   private void retryRead(long minTimestamp) {
     context.countEvent("read_retries");
     long delayMillis = 0;
-    if (needsBarrier() && (intent == null || retryCount + 1 >= MAX_INTENT_COUNT)) {
+    if (needsBarrier()) {
       requestBarrier();
       // The keys keep changing until the timestamps of new attempts reach the barrier.
       delayMillis =
@@ -369,14 +329,10 @@ public final class OrderedRead {
   private final class Validation extends ValidationRound {
     private final Map<ByteString, Record> records;
 
-    private final boolean hasIntent;
-
-    Validation(Set<ByteString> validatedKeys, Map<ByteString, Record> records, long intentId) {
+    Validation(Set<ByteString> validatedKeys, Map<ByteString, Record> records) {
       super(
           OrderedRead.this.context,
-          Maps.toMap(validatedKeys, Functions.constant(read.getTimestamp())),
-          intentId);
-      this.hasIntent = intentId != 0;
+          Maps.toMap(validatedKeys, Functions.constant(read.getTimestamp())));
       this.records = records;
     }
 
@@ -387,13 +343,6 @@ public final class OrderedRead {
 
     @Override
     protected void handleLaterWrite(long latestTimestamp) {
-      // An append may have reached a minority before the intent did.
-      if (hasIntent
-          && getSendCount() == 1
-          && !Iterables.any(
-              getTargets(), target -> target.getTally().hasQuorum(isCurrent -> !isCurrent))) {
-        return;
-      }
       close();
       retryRead(latestTimestamp);
     }

@@ -74,10 +74,6 @@ public final class SnapshotRead {
   private int lateRoundCount;
 
   private IntConsumer onLateRound = count -> {};
-
-  /** Replaces the round if an owner reports a waiting append. Null for no reports. */
-  private @Nullable Runnable onWaitingAppend;
-
   private final Set<ByteString> busyKeys = new HashSet<>();
 
   /** A fold has no freshness check, and no need to ask for the outcomes that it waits for. */
@@ -147,10 +143,6 @@ public final class SnapshotRead {
     onLateRound = listener;
   }
 
-  void setWaitingAppendListener(@Nullable Runnable listener) {
-    onWaitingAppend = listener;
-  }
-
   /** Starts a read that reflects every commit acknowledged so far. */
   public void start() {
     start(/* minTimestamp= */ 0);
@@ -197,7 +189,6 @@ public final class SnapshotRead {
   /** Like {@link #startAt}, for a reader that has checked the freshness of {@code timestamp}. */
   void startFollowingLocks(long timestamp) {
     followsLocks = true;
-    freshnessTallies.clear();
     startAt(timestamp);
   }
 
@@ -316,8 +307,7 @@ public final class SnapshotRead {
 
     @Override
     protected Message.Builder buildRequest(List<Target<ReadReply.Entry>> owned) {
-      ReadRequest.Builder request =
-          ReadRequest.newBuilder().setTimestamp(timestamp).setMayUseIntent(onWaitingAppend != null);
+      ReadRequest.Builder request = ReadRequest.newBuilder().setTimestamp(timestamp);
       for (Target<ReadReply.Entry> target : owned) {
         request.addEntries(
             ReadRequest.Entry.newBuilder()
@@ -342,10 +332,6 @@ public final class SnapshotRead {
     protected void handleReply(Peer sender, Message message) {
       ReadReply reply = message.getReadReply();
       sampleTimes(sender, reply.getNetworkTimeMillis(), reply.getHeldMillis());
-      if (reply.getHasWaitingAppend() && onWaitingAppend != null) {
-        onWaitingAppend.run();
-        return;
-      }
       for (ReadReply.Entry entry : reply.getEntriesList()) {
         addSeenVersion(entry.getRecord());
         if (entry.getBusy()) {

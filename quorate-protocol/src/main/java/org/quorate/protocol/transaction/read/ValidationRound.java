@@ -19,17 +19,9 @@ import org.quorate.protocol.wire.ReadRequest;
 public abstract class ValidationRound extends QuorumCall<Boolean> {
   private final Map<ByteString, Long> maxTimestamps;
 
-  private final long intentId;
-
   protected ValidationRound(PeerContext context, Map<ByteString, Long> maxTimestamps) {
-    this(context, maxTimestamps, /* intentId= */ 0);
-  }
-
-  /** Creates a round that ignores the appends behind the {@link ReadIntent} {@code intentId}. */
-  ValidationRound(PeerContext context, Map<ByteString, Long> maxTimestamps, long intentId) {
     super(context, maxTimestamps.keySet(), isCurrent -> isCurrent);
     this.maxTimestamps = maxTimestamps;
-    this.intentId = intentId;
   }
 
   /** Runs after the round has closed with its quorums. */
@@ -40,8 +32,12 @@ public abstract class ValidationRound extends QuorumCall<Boolean> {
 
   @Override
   protected final Message.Builder buildRequest(List<Target<Boolean>> owned) {
-    return createReadMessage(
-        ReadRequest.newBuilder().setLatestTimestampsOnly(true).setIntentId(intentId), owned);
+    ReadRequest.Builder request = ReadRequest.newBuilder().setLatestTimestampsOnly(true);
+    for (Target<Boolean> target : owned) {
+      request.addEntries(
+          ReadRequest.Entry.newBuilder().setKey(target.getKey()).setEpoch(target.getEpoch()));
+    }
+    return Message.newBuilder().setReadRequest(request);
   }
 
   @Override
