@@ -5,9 +5,9 @@ import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Route;
-import org.quorate.protocol.wire.RouteOrBuilder;
 
 /**
  * Arithmetic on the versions of a revived shard. Clients may have seen versions that no survivor
@@ -26,6 +26,9 @@ public final class VersionFloors {
 
   /** Versions that differ by this much are apart by an import, and not by commits. */
   private static final long MAX_COMMIT_COUNT = 1L << 32;
+
+  /** Far below {@link #ALIGNMENT}, so that a record's commits rarely resemble another floor. */
+  private static final long MAX_LINE_DISTANCE = 1L << 16;
 
   private static final int MAX_EARLIER_FLOOR_COUNT = 16;
 
@@ -119,23 +122,24 @@ public final class VersionFloors {
   }
 
   /**
-   * Returns {@code route} with those {@code exportedFloors} that precede all of its own. A shard
-   * that was created empty may not know them, and an import would then add two floors, whose sum is
-   * ahead of the next one. A floor between two listed ones would reorder the imported versions.
+   * Returns {@code route} with those {@code exportedFloors} that are below its floor. A shard that
+   * was created empty may not know them, and an import would then keep a version's distance from a
+   * lower floor, which is ahead of the next one.
    */
   public static Route addEarlierFloors(Route route, List<Long> exportedFloors) {
-    Route.Builder builder = route.toBuilder();
+    Set<Long> floors = new HashSet<>(route.getEarlierVersionFloorsList());
     for (long floor : Ordering.natural().reverse().sortedCopy(exportedFloors)) {
-      if (floor > 0
-          && floor < getFirstFloor(builder)
-          && builder.getEarlierVersionFloorsCount() < MAX_EARLIER_FLOOR_COUNT) {
-        builder.addEarlierVersionFloors(floor);
+      if (floor > 0 && floor < route.getVersionFloor() && floors.size() < MAX_EARLIER_FLOOR_COUNT) {
+        floors.add(floor);
       }
     }
-    return builder.build();
+    return route.toBuilder()
+        .clearEarlierVersionFloors()
+        .addAllEarlierVersionFloors(Ordering.natural().reverse().sortedCopy(floors))
+        .build();
   }
 
-  private static long getFirstFloor(RouteOrBuilder route) {
+  private static long getFirstFloor(Route route) {
     int earlierCount = route.getEarlierVersionFloorsCount();
     return earlierCount == 0
         ? route.getVersionFloor()
@@ -188,7 +192,20 @@ public final class VersionFloors {
         version < route.getVersionFloor() && Math.abs(storedVersion - sum) < MAX_COMMIT_COUNT;
     return isStoredAsSum || (isAboveLaterFloor && !followsByCommits(storedVersion, version))
         ? sum
-        : raiseVersion(version, route);
+        : raiseAsStoredVersion(version, route, storedVersion);
+  }
+
+  /** Uses a lower floor if {@code storedVersion} was imported while the route listed only that. */
+  private static long raiseAsStoredVersion(long version, Route route, long storedVersion) {
+    for (long earlier : route.getEarlierVersionFloorsList()) {
+      long raised = route.getVersionFloor() + version - earlier;
+      if (version >= earlier
+          && version < route.getVersionFloor()
+          && Math.abs(storedVersion - raised) < MAX_LINE_DISTANCE) {
+        return raised;
+      }
+    }
+    return raiseVersion(version, route);
   }
 
   private static boolean followsByCommits(long laterVersion, long version) {

@@ -99,7 +99,7 @@ class VersionFloorsTest {
     assertThat(
             VersionFloors.addEarlierFloors(route, List.of(10L, 60L, 40L, 30L, 20L, 0L, -1L))
                 .getEarlierVersionFloorsList())
-        .containsExactly(30L, 20L, 10L);
+        .containsExactly(40L, 30L, 20L, 10L);
   }
 
   @Test
@@ -111,6 +111,22 @@ class VersionFloorsTest {
 
     assertThat(VersionFloors.raiseExportedVersion(version + 1, 0, extendedRoute, storedVersion))
         .isEqualTo(storedVersion + 1);
+  }
+
+  @Test
+  void latestExportKeepsItsDistanceAfterImportOfOlderOne() {
+    long version = computeMinuteFloor(2) + 7;
+    Route empty = Route.newBuilder().setVersionFloor(computeMinuteFloor(3)).build();
+    Route older = VersionFloors.addEarlierFloors(empty, List.of(computeMinuteFloor(1)));
+    Route latest =
+        VersionFloors.addEarlierFloors(
+            older, List.of(computeMinuteFloor(2), computeMinuteFloor(1)));
+
+    assertThat(VersionFloors.raiseExportedVersion(version, 0, latest, computeMinuteFloor(3) + 1))
+        .isEqualTo(computeMinuteFloor(3) + 7);
+    long selectedVersion = VersionFloors.raiseVersion(version - 1, older);
+    assertThat(VersionFloors.raiseExportedVersion(version, 0, latest, selectedVersion))
+        .isEqualTo(selectedVersion + 1);
   }
 
   private static long computeMinuteFloor(int revivalMinute) {
