@@ -58,8 +58,8 @@ final class TransactionRunner implements FunctionExecution.Reader {
 
   private @Nullable Call call;
 
-  /** Why the call got no ID. The function may swallow the exception, so it is thrown again. */
-  private @Nullable RuntimeException idFailure;
+  /** Why the call did not start. The function may swallow the exception, so it is thrown again. */
+  private @Nullable RuntimeException startFailure;
 
   /** False before the call has started, and after it has ended. */
   private boolean isExecutionDue;
@@ -94,29 +94,28 @@ final class TransactionRunner implements FunctionExecution.Reader {
    * execution does so, once it has named some keys.
    */
   TransactionId startCall(Collection<String> keys) {
-    if (idFailure != null) {
-      throw idFailure;
+    if (startFailure != null) {
+      throw startFailure;
     }
     if (call == null) {
       List<String> firstKeys = ImmutableList.copyOf(keys);
       Supplier<TransactionId> nextIds = () -> idSource.apply(firstKeys, this::getRemainingMillis);
-      TransactionId id;
       try {
-        id = nextIds.get();
+        TransactionId id = nextIds.get();
+        call =
+            new Call(
+                id,
+                transport.startFunction(
+                    id,
+                    transport.createCallTag(),
+                    hasGivenId ? null : nextIds,
+                    timings,
+                    getRemainingMillis()));
+        isExecutionDue = call.steps().awaitExecution();
       } catch (RuntimeException exception) {
-        idFailure = exception;
+        startFailure = exception;
         throw exception;
       }
-      call =
-          new Call(
-              id,
-              transport.startFunction(
-                  id,
-                  transport.createCallTag(),
-                  hasGivenId ? null : nextIds,
-                  timings,
-                  getRemainingMillis()));
-      isExecutionDue = call.steps().awaitExecution();
     }
     return call.id();
   }
