@@ -143,7 +143,7 @@ An independent, model-run review read each changed or removed test, checker, mod
 
 ## Evidence for a revival, and audited conflicts
 
-An independent, model-run review read each changed or removed test, checker, model and mutation from fd7ee2ee to "Let a revival explain a loss only in its own adopted shard". A verdict is from reading unless it says "Run".
+An independent, model-run review read each changed or removed test, checker, model and mutation from fd7ee2ee to "Rethrow an exception of a function call's first step". A verdict is from reading unless it says "Run".
 
 | Weaker | What it no longer detects | Smallest repair |
 |---|---|---|
@@ -157,7 +157,9 @@ An independent, model-run review read each changed or removed test, checker, mod
 | `LockingReadScenarioTest`, `ConditionalWriteScenarioTest` | Deliberate: a waiter needs an owner that knows the commit. Run: the first kills its 2 mutations |
 | `StoreFixtureTest` | Deliberate, and as exact as before: every request under an ID of 0.1.0 is expired |
 | `QuorumMonitor`, `SettlementMonitor`, `ProgressCheck`, `ConflictObserver`, `RollbackObserver` | Deliberate: an ID from before a revival needs no receipt, but must resolve. Run: the audit fails if the rival's copies are revived |
-| `BenchmarkRunTest`, `Ordering.tla`, extracted setups | Same limits and assertions. The first skips its first 10 s in one more case |
+| `VersionFloorsTest#routeAddsOnlyFloorsBelowItsOwn` | Deliberate, and as exact as before: it expects a floor between two listed ones |
+| The tests, model and mutations of read intents | Left with their code. `AppendLoadScenarioTest` has its expected failure again |
+| `BenchmarkRunTest`, extracted setups | Same limits and assertions. The first skips its first 10 s in one more case |
 
 | Argument | Verdict |
 |---|---|
