@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.ReceiptLockReply;
 import org.quorate.protocol.wire.ReceiptLockRequest;
 import org.quorate.protocol.wire.ReceiptPageRequest;
@@ -58,6 +60,25 @@ final class LostCommitExpiry {
   /** Returns the timestamp of the oldest commit whose write a closed shard lacks, or the limit. */
   long getMinLostTimestamp() {
     return minLostTimestamp;
+  }
+
+  /**
+   * Returns whether the receipt of {@code commit} is in a closed shard that was kept against the
+   * same rival as {@code configuration}. That rival overlaps both shards, so no client has used its
+   * route for one and the kept route for the other.
+   */
+  private boolean hasKeptReceipt(Configuration configuration, CommitListReply.Entry commit) {
+    PendingRevival pending = configuration.getPendingRevival();
+    long position = Keys.computePosition(Keys.getReceiptKey(commit.getTransactionId()));
+    return pending.hasDiscardedRole()
+        && Iterables.any(
+            closed,
+            other ->
+                Shards.containsPosition(other.getRoute().getShard(), position)
+                    && other
+                        .getPendingRevival()
+                        .getDiscardedRole()
+                        .equals(pending.getDiscardedRole()));
   }
 
   private final class ShardScan {
@@ -123,7 +144,13 @@ final class LostCommitExpiry {
               ReviveRequest.newBuilder()
                   .setStep(ReviveRequest.Step.FIND_LOST_WRITES)
                   .setConfiguration(configuration)
-                  .addAllCommits(commits),
+                  .addAllCommits(
+                      Lists.transform(
+                          commits,
+                          commit ->
+                              commit.toBuilder()
+                                  .setHasKeptReceipt(hasKeptReceipt(configuration, commit))
+                                  .build())),
               reply -> {
                 if (reply.getResult() != ReviveReply.Result.DONE) {
                   tasks.failTasks(

@@ -369,12 +369,35 @@ public record RevivalPlan(
         && Iterables.any(
             status.listKnownRoutes(), route -> Branches.isConflict(route, lostRoute.wire()))) {
       pending.setKeptRoute(lostRoute.wire());
+      Route rival = findOnlyRival(status, lostRoute.wire());
+      if (rival != null) {
+        pending.setDiscardedRole(Branches.getRoleId(rival));
+      }
     }
     return pending
         .setTakesLostWrites(true)
         .setVersionFloor(highestFloor)
         .setMergedTimestamp(mergedTimestamp)
         .build();
+  }
+
+  /**
+   * Returns the only rival of {@code kept}, or null if a client may have used routes of both
+   * branches: a rival whose majority is silent may have split, a client can leave one revival for
+   * another, and an unopened revival does not show the rivals of its predecessor.
+   */
+  private static @Nullable Route findOnlyRival(NetworkStatus status, Route kept) {
+    List<ConflictingBranch> rivals = new ArrayList<>(status.findConflictingBranches());
+    rivals.removeIf(branch -> !Branches.isConflict(branch.route().wire(), kept));
+    if (rivals.size() != 1 || kept.hasLostEpoch()) {
+      return null;
+    }
+    ShardRoute rival = rivals.get(0).route();
+    long holderCount = rival.owners().stream().filter(rivals.get(0).holders()::contains).count();
+    return holderCount >= Shards.getQuorumSize(rival.owners().size())
+            && RevivalIds.getLatestId(rival.wire()) == RevivalIds.getLatestId(kept)
+        ? rival.wire()
+        : null;
   }
 
   private static long countOrphanedShards(NodeStatus node, long shard) {

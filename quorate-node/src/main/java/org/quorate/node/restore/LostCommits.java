@@ -77,6 +77,7 @@ final class LostCommits {
       Replica replica, Record record, CommitListReply.Entry commit) {
     long receiptPosition = Keys.computePosition(Keys.getReceiptKey(commit.getTransactionId()));
     return replica.getConfiguration().getPendingRevival().hasKeptRoute()
+            && !commit.getHasKeptReceipt()
             && !Shards.containsPosition(replica.getShard(), receiptPosition)
         ? Records.getAttemptId(record) == commit.getAttemptId()
         : record.getTimestamp() >= commit.getTimestamp();

@@ -8,6 +8,7 @@ import static org.quorate.testkit.scenario.NodeState.getCount;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,11 +16,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
+import org.quorate.client.revival.RevivalReport;
+import org.quorate.client.status.ConflictingBranch;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.ConflictReport;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -355,6 +360,94 @@ class RivalResumptionScenarioTest extends ConflictScenario {
 
     assertThat(listArchivedValues(realNodes)).isEmpty();
     assertBothChainsAreStopped();
+  }
+
+  @Test
+  void idOfKeptBranchStaysCommittedIfForkOverlapsReceiptAndKey() {
+    growNetworkAndCommit(16);
+    SimulatedClient client = addClient();
+    long siblingShard = getRoute().getShard() ^ 1;
+    Call kept =
+        startCommit(
+            client, ShardedScenario.createIdInShard(client, siblingShard), createBlindPut("7"));
+    assertCommitted(kept);
+    startFork(nodeA, nodeB, 0);
+    Call discarded =
+        startCommit(
+            forkClient,
+            ShardedScenario.createIdInShard(forkClient, siblingShard),
+            createBlindPut("8"));
+    assertCommitted(discarded);
+    assertCommitted(startCommit(client, createBlindPut("9")));
+
+    keepNetworkWithOneCommand();
+
+    assertThat(resolveOutcome(kept.id())).isEqualTo(Outcome.COMMITTED);
+    assertThat(resolveOutcome(discarded.id())).isEqualTo(Outcome.EXPIRED);
+  }
+
+  /** Both branches have split, so the two routes of the client do not conflict. */
+  @Test
+  void idWithReceiptInKeptBranchAndWriteInForkIsExpired() {
+    growNetworkAndCommit(16);
+    SimulatedClient client = addClient();
+    startFork(nodeA, nodeB, 14);
+    long position = Keys.computePosition(Keys.encodeKey(KEY));
+    long remotePosition = position ^ (Shards.POSITION_LIMIT / 2);
+    Route keyRoute = findLatestRoute(forkNodes, position);
+    Route receiptRoute = findLatestRoute(realNodes, remotePosition);
+    removeNetworkFaults();
+    List<SimulatedPeer> forkSide = new ArrayList<>(forkNodes);
+    forkSide.add(forkClient);
+    List<SimulatedPeer> realSide = new ArrayList<>(realNodes);
+    realSide.addAll(cluster.getClients());
+    realSide.remove(forkClient);
+    cluster.blockLinks(forkSide, realSide);
+    cluster.blockLinks(realSide, forkSide);
+    SimulatedClient mixedClient = cluster.addClient();
+    List.of(keyRoute, receiptRoute)
+        .forEach(mixedClient.getSession().getContext().routes()::addRoute);
+    Call mixed =
+        startCommit(
+            mixedClient,
+            ShardedScenario.createIdInShard(mixedClient, receiptRoute.getShard()),
+            createBlindPut("8"));
+    assertCommitted(mixed);
+    runSeconds(1);
+    assertThat(client.readSnapshot(List.of(KEY)).get(KEY).getString()).isEqualTo("ada");
+    assertCommitted(startCommit(client, createBlindPut("9")));
+
+    keepNetworkWithOneCommand();
+
+    assertThat(resolveOutcome(mixed.id())).isEqualTo(Outcome.EXPIRED);
+  }
+
+  private static Route findLatestRoute(List<SimulatedNode> nodes, long position) {
+    return nodes.stream()
+        .flatMap(node -> node.getStatus().getRolesList().stream())
+        .map(role -> role.getConfiguration().getRoute())
+        .filter(route -> Shards.containsPosition(route.getShard(), position))
+        .max(Comparator.comparingLong(Route::getEpoch))
+        .orElseThrow();
+  }
+
+  /** Ends the partition, and keeps all shards of the network, whose record has the value "9". */
+  private void keepNetworkWithOneCommand() {
+    runSeconds(2);
+    removeNetworkFaults();
+    runSeconds(60);
+    SimulatedClient operator = cluster.addClient();
+    ConflictingBranch branch =
+        Iterables.find(
+            operator.getNetworkStatus().findConflictingBranches(),
+            candidate ->
+                realNodes.stream()
+                    .anyMatch(node -> candidate.holders().contains(node.getHost().getPeer())));
+    RevivalReport report = operator.startKeepingRecovery(branch.getName()).awaitResult();
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.openedShards()).hasSizeGreaterThan(1);
+    runSeconds(90);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "9");
   }
 
   private void backUpFoundersAndRestart() {
