@@ -21,6 +21,11 @@ It forwards the `COMMIT` to the key's owners, whose next grant shows it. That ad
 | The waiter forwards the outcome. Chosen | 66 |
 | The same, with no wait for a commit of the key's own shard. Rejected, because that shard may split | 54 |
 
+**A crash of the key's owners.** They showed an applied commit at once, and synced it up to a second later. If all were killed in between, they had only the lock again, and the revival abandoned the attempt.
+An independent, model-run test found that with real processes. An owner now delays a reply to a read, a listing or a fetch until such a commit of another decision shard is durable (`DurableReplies`); a grant always waits for a sync.
+The first read of the key after that commit therefore takes one sync longer, unless another sync has covered it. A listing waits for such a commit of any key of the node. Commits need no further sync. Not measured.
+`UnsyncedCommitScenarioTest` covers snapshots and listings; the fetch has no test. By reading, an export and the change feed do not wait.
+
 **What remains.** One owner of the key satisfies the rule. If it stops before another learns the commit, the revival finds no evidence, and the version falls although its shard has kept a quorum.
 An independent, model-run review found that, and reproduced it for a snapshot and a function. Left to try: a reader waits until a quorum of the key's owners shows the commit.
 `RevivedAcceptScenarioTest#revivalLowersNoReadVersionAfterLossOfOnlyInformedKeyOwner` is expected to fail. `model/RevivedAccept.tla` has the rule, and this case as `InformedOwnerIsUnreachable`.

@@ -49,6 +49,7 @@ final class ListService {
   }
 
   private final OwnerContext context;
+  private final DurableReplies replies;
 
   /**
    * R11: a retransmission that has arrived before this monotonic time starts no scan, because the
@@ -60,8 +61,9 @@ final class ListService {
   /** The subject of each request that waits for the disk. */
   private final Multiset<String> waitingSubjects = HashMultiset.create();
 
-  ListService(OwnerContext context) {
+  ListService(OwnerContext context, DurableReplies replies) {
     this.context = context;
+    this.replies = replies;
   }
 
   void handleRequest(Peer sender, Message message) {
@@ -154,7 +156,10 @@ final class ListService {
         new RequestKey(sender, message),
         context.peer().getMonotonicMillis()
             + (reply.getSerializedSize() > MAX_SMALL_REPLY_BYTES ? LARGE_REPLY_REPEAT_MILLIS : 0));
-    sendReply(sender, message, reply);
+    replies.sendReply(
+        replies.hasAnyUnsyncedCommit(),
+        reply::getSerializedSize,
+        () -> sendReply(sender, message, reply));
   }
 
   /** Returns the records from {@code start} to the end of the partition or the shard. */

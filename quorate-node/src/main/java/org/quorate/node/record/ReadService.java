@@ -13,7 +13,6 @@ import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
-import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
@@ -29,7 +28,6 @@ import org.quorate.protocol.wire.Record;
 /** Answers reads, and holds those that an undecided lock could still affect. */
 final class ReadService {
   private static final int MAX_REPLY_BYTES = 256 * 1024;
-  private static final int MAX_UNSYNCED_REPLY_BYTES = HeapLimits.scaleBytes(8 << 20);
   private static final int MAX_TIMED_REPLY_BYTES = 4_096;
 
   private static final int MAX_MEMBER_HELD_COUNT = 512;
@@ -43,11 +41,10 @@ final class ReadService {
   private final MemberQuota<HeldKey> memberReads;
   private final LockTable lockTable;
   private final LockHolders holders;
+  private final DurableReplies replies;
 
-  /** The size of the replies that wait for a sync. */
-  private int unsyncedReplyBytes;
-
-  ReadService(OwnerContext context, LockHolders holders) {
+  ReadService(OwnerContext context, LockHolders holders, DurableReplies replies) {
+    this.replies = replies;
     this.context = context;
     this.lockTable = context.rows().getLockTable();
     this.holders = holders;
@@ -293,23 +290,20 @@ final class ReadService {
 
   private void sendReply(
       Peer reader, long requestId, ReadReply.Builder reply, long timestamp, boolean isDurable) {
-    Runnable send = () -> transmitReply(reader, requestId, reply);
-    if (!isDurable && context.readMarks().isDurable(timestamp)) {
-      send.run();
-    } else if (context.store().isBacklogged() || unsyncedReplyBytes > MAX_UNSYNCED_REPLY_BYTES) {
-      // The reader repeats its request.
-      context.peer().countEvent("read_replies_shed");
-    } else {
-      int byteCount = reply.build().getSerializedSize();
-      unsyncedReplyBytes += byteCount;
-      context
-          .store()
-          .sync(
-              () -> {
-                unsyncedReplyBytes -= byteCount;
-                send.run();
-              });
-    }
+    replies.sendReply(
+        isDurable || !context.readMarks().isDurable(timestamp) || showsUnsyncedCommit(reply),
+        () -> reply.build().getSerializedSize(),
+        () -> transmitReply(reader, requestId, reply));
+  }
+
+  private boolean showsUnsyncedCommit(ReadReply.Builder reply) {
+    return replies.hasAnyUnsyncedCommit()
+        && Iterables.any(
+            reply.getEntriesList(),
+            entry ->
+                (entry.getRecord().getVersion() > 0 || entry.getUpdatesCount() > 0)
+                    && replies.hasUnsyncedCommit(
+                        context.rows().getPosition(entry.getRecord().getKey())));
   }
 
   private final class HeldRead implements LockTable.Waiter {

@@ -45,6 +45,7 @@ final class RecordFetcher {
   private static final int MAX_SOURCE_COUNT = 3;
 
   private final OwnerContext context;
+  private final DurableReplies replies;
   private final LoadMonitor load;
   private final Consumer<Record> onRecord;
   private final CoalescedTask dispatch;
@@ -53,8 +54,9 @@ final class RecordFetcher {
   private final SetMultimap<Replica, Fetch> urgentFetches = LinkedHashMultimap.create();
   private int batchCount;
 
-  RecordFetcher(OwnerContext context, Consumer<Record> onRecord) {
+  RecordFetcher(OwnerContext context, DurableReplies replies, Consumer<Record> onRecord) {
     this.context = context;
+    this.replies = replies;
     this.load = context.peer().environment().load();
     this.onRecord = onRecord;
     this.dispatch =
@@ -82,6 +84,7 @@ final class RecordFetcher {
   void handleRequest(Peer sender, Message message) {
     FetchReply.Builder reply = FetchReply.newBuilder();
     int replyBytes = 0;
+    boolean needsSync = false;
     for (Record known : message.getFetchRequest().getKnownList()) {
       if (replyBytes >= MAX_REPLY_BYTES) {
         break;
@@ -94,11 +97,15 @@ final class RecordFetcher {
           && !isOmitted
           && context.gate().admitRepair(known.getKey(), message)) {
         reply.addRecords(record);
+        needsSync |= replies.hasUnsyncedCommit(context.rows().getPosition(known.getKey()));
         replyBytes += record.getSerializedSize();
       }
       reply.setCoveredCount(reply.getCoveredCount() + 1);
     }
-    context.peer().sendReply(sender, message, Message.newBuilder().setFetchReply(reply));
+    replies.sendReply(
+        needsSync,
+        () -> reply.build().getSerializedSize(),
+        () -> context.peer().sendReply(sender, message, Message.newBuilder().setFetchReply(reply)));
   }
 
   boolean hasBacklog() {

@@ -66,6 +66,7 @@ public final class RecordOwner {
   private final BreakAcceptor breaks;
   private final DecisionOwner decisions;
   private final AppliedCommits appliedCommits;
+  private final DurableReplies replies;
   private final ActivityMeter activity = new ActivityMeter();
 
   /** Creates the record owner and the decision owner of a node. */
@@ -75,15 +76,16 @@ public final class RecordOwner {
     LockBreaker breaker = new LockBreaker(context);
     holders = new LockHolders(context, breaker, this::applyOutcome);
     releases = new ReleaseReporter(context.peer(), context.store());
-    reads = new ReadService(context, holders);
-    listings = new ListService(context);
+    replies = new DurableReplies(context);
+    reads = new ReadService(context, holders, replies);
+    listings = new ListService(context, replies);
     changes = new ChangeService(context, budget);
     watches = new WatchService(context);
     barriers = new WriteBarriers(context.peer(), context.rows());
     exports = new ExportService(context, barriers, holders);
     values = new ValueCache(context);
     appliedCommits = new AppliedCommits(context.store());
-    repairer = new RecordRepairer(context);
+    repairer = new RecordRepairer(context, replies);
     breaks = new BreakAcceptor(context, holders, repairer, this::releaseRow);
     decisions = new DecisionOwner(context, this::applyOutcome);
     voter = new LockVoter(context, holders);
@@ -262,6 +264,10 @@ public final class RecordOwner {
         entries.size() >= MIN_BULK_RECORD_COUNT
             ? BULK_FETCH_DELAY_MILLIS
             : context.peer().getSlowRoundTripMillis() / 2;
+    // This precedes the replies to the held reads.
+    if (isNew && Records.commitsTransaction(decision)) {
+      storeAppliedCommit(outcome, entries.keySet());
+    }
     entries.forEach(
         (key, entry) -> {
           locks.removeWaiter(key, attemptId);
@@ -270,9 +276,6 @@ public final class RecordOwner {
             applyDecision(context.rows().getRow(key), outcome, entry, fetchDelayMillis);
           }
         });
-    if (isNew && Records.commitsTransaction(decision)) {
-      storeAppliedCommit(outcome, entries.keySet());
-    }
     // A merged lock is overdue at once, so it ends before the next handoff can pass it on.
     // R11: behind a backlog, the write is probably only not fetched yet.
     if (isOverdue && !repairer.hasBacklog()) {
@@ -284,15 +287,20 @@ public final class RecordOwner {
   private void storeAppliedCommit(AttemptOutcome commit, Set<ByteString> keys) {
     long receiptPosition =
         context.rows().getPosition(Keys.getReceiptKey(commit.getTransactionId()));
+    boolean hasKey = false;
     for (ByteString key : keys) {
-      Replica replica = context.replicas().findWritableReplica(context.rows().getPosition(key));
+      long position = context.rows().getPosition(key);
+      Replica replica = context.replicas().findWritableReplica(position);
       if (!isFrozenByRevival(key)
           && replica != null
           && !Shards.containsPosition(replica.getShard(), receiptPosition)) {
-        appliedCommits.addCommit(
-            receiptPosition, commit.getAttemptId(), commit.getDecision().getCommitTimestamp());
-        return;
+        replies.addCommit(position);
+        hasKey = true;
       }
+    }
+    if (hasKey) {
+      appliedCommits.addCommit(
+          receiptPosition, commit.getAttemptId(), commit.getDecision().getCommitTimestamp());
     }
   }
 

@@ -31,9 +31,9 @@ final class RecordRepairer {
   private long hintSecond;
   private int hintCount;
 
-  RecordRepairer(OwnerContext context) {
+  RecordRepairer(OwnerContext context, DurableReplies replies) {
     this.context = context;
-    this.fetcher = new RecordFetcher(context, this::mergeOwnedRecord);
+    this.fetcher = new RecordFetcher(context, replies, this::mergeOwnedRecord);
   }
 
   /**

@@ -228,6 +228,11 @@ public final class NodeStore {
     this.syncDurations = syncDurations;
   }
 
+  /** Returns the lowest write sequence number whose sync covers all writes so far. */
+  public long getNextSequence() {
+    return sequence + 1;
+  }
+
   /** Returns the highest write sequence number that is durable. */
   public long getSyncedSequence() {
     return syncedSequence;
