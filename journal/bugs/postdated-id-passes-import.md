@@ -40,6 +40,7 @@ ahead of network time cannot commit with the default timeout.
 (`RevivedOutcomeScenarioTest#expiresLostIdThatFastClocksHaveDated`). The ID floor then dates new IDs after it. The cost is that a library's UUIDs in that shard are expired until the calendar has caught up.
 A restart raises the horizon by 10 s, so the first version expired a running client's next ID after every restore. The second ignored a lead below a minute, which a reading found.
 The survivors now repeat their loss check until a horizon that is at most 45 s ahead has passed (`expiresLostIdThatSlightlyFastClocksHaveDated`). A revival takes up to that much longer, or 10 s after a restart.
+The check kept the horizon of its first poll, which an independent, model-run test noted. It now also counts one that a survivor learns before the check ends (`expiresLostIdWhoseHorizonArrivesDuringLossCheck`); a later one is ignored if it leads by at most 45 s.
 A wait after the fences was built first: a chain that the operator had omitted resumed during it (`RepeatedRevivalScenarioTest`).
 A backup from before the clocks went wrong has no such evidence.
 

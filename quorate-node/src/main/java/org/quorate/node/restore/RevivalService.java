@@ -58,7 +58,7 @@ public final class RevivalService {
   private final CopyManager copies;
   private final RevivalCompletion completion;
   private final Map<Route, Result> mergeResults = new BoundedMap<>(MAX_MERGE_COUNT);
-  private final Map<Route, Long> horizonMillisByRoute = new BoundedMap<>(MAX_MERGE_COUNT);
+  private final Map<Route, Long> checkStartMillisByRoute = new BoundedMap<>(MAX_MERGE_COUNT);
   private final Map<ReviveRequest, LossCheck> lossChecks = new BoundedMap<>(MAX_MERGE_COUNT);
 
   public RevivalService(ShardContext context, CopyManager copies) {
@@ -165,10 +165,12 @@ public final class RevivalService {
    */
   private Result pollFirstCheck(ReviveRequest request) {
     NetworkClock clock = context.peer().clock();
-    long leadMillis =
-        horizonMillisByRoute.computeIfAbsent(
-                request.getConfiguration().getRoute(), unused -> clock.getHorizonMillis())
-            - clock.getIdMillis();
+    long nowMillis = context.getMonotonicMillis();
+    long startMillis =
+        checkStartMillisByRoute.computeIfAbsent(
+            request.getConfiguration().getRoute(), unused -> nowMillis);
+    // The horizon advances with the monotonic clock, and a peer may have raised it since the start.
+    long leadMillis = clock.getHorizonMillis() - (nowMillis - startMillis) - clock.getIdMillis();
     Result result = pollLossCheck(request);
     return result == Result.DONE && leadMillis > 0 && leadMillis <= MAX_NORMAL_HORIZON_LEAD_MILLIS
         ? Result.PENDING

@@ -203,6 +203,52 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
     assertCommitted(startCommit(createDecrement()));
   }
 
+  /** Only a spare knows that the clocks were ahead, and the survivor hears it during the check. */
+  @Test
+  void expiresLostIdWhoseHorizonArrivesDuringLossCheck() {
+    startCluster(4, createSettings().withoutInvariantChecks());
+    List<SimulatedNode> others =
+        cluster.getNodes().stream().filter(node -> !node.equals(nodeC)).toList();
+    SimulatedNode spare =
+        others.stream()
+            .filter(node -> !cluster.getOwners(KEY).contains(node))
+            .findFirst()
+            .orElseThrow();
+    dropMessages(Messages.ELECTION);
+    nodeC.crash();
+    others.forEach(node -> node.setClockOffset(Duration.ofSeconds(40)));
+    runSeconds(120);
+    client = addClient();
+    id = client.createPortableTransactionId();
+    assertCommitted(startCommit(client, id, createDecrement()));
+    client.crash();
+    nodeA.crash();
+    nodeB.crash();
+    spare.setClockOffset(Duration.ZERO);
+    runSeconds(1);
+    removeNetworkFaults();
+    MessageRule replies =
+        dropMessages(matchMessage(Message::hasFindPeersReply).and(matchRecipients(nodeC)));
+    nodeC.start();
+    cluster.setBootstrapNodes(List.of(nodeC, spare));
+    runSeconds(2);
+
+    SimulatedClient operator = cluster.addClient();
+    // The spare's network time is still ahead, and would date the revival.
+    dropMessages(Messages.matchSenders(spare).and(matchRecipients(operator)));
+    var recovery = operator.startRecovery();
+    awaitMessage(matchMessage(Message::hasReviveReply));
+    replies.remove();
+    runSeconds(2);
+    spare.crash();
+    cluster.setBootstrapNodes(List.of(nodeC));
+    assertThat(recovery.awaitResult().failures()).isEmpty();
+
+    assertThat(startCommit(addClient(), id, createDecrement()).awaitResult())
+        .isInstanceOf(TransactionResult.Expired.class);
+    assertCommitted(startCommit(createDecrement()));
+  }
+
   /** The fingerprint lets a client reject another request under the ID. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
