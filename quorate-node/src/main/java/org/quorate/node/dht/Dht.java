@@ -53,7 +53,10 @@ public final class Dht implements PeerDirectory {
   private static final long ANNOUNCEMENT_DELAY_MILLIS = 2_000;
   private static final long HORIZON_REFRESH_DELAY_MILLIS = 2_000;
 
-  /** Successive exchanges may all go to siblings, which the digest listener takes for an outage. */
+  /**
+   * Successive exchanges may all go to siblings, or to a dead peer that an overloaded node keeps.
+   * The digest listener takes that for an outage.
+   */
   private static final long MAX_DIGEST_AGE_MILLIS = 16_000;
 
   /** Receives the digest of the revocations in each reply from another machine. */
@@ -687,8 +690,9 @@ public final class Dht implements PeerDirectory {
   private void runChecks() {
     sampleClock();
     if (hasOldDigest()
-        && Iterables.any(
-            table.getEntries(), entry -> entry.getMachineId() == table.getOwnMachineId())) {
+        && (environment.load().isOverloaded()
+            || Iterables.any(
+                table.getEntries(), entry -> entry.getMachineId() == table.getOwnMachineId()))) {
       pingOtherMachines();
     }
     rememberedPeers.updatePeers(table);

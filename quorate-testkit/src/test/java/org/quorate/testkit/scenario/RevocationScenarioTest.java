@@ -240,6 +240,34 @@ class RevocationScenarioTest extends Scenario {
     assertThat(cluster.sumCounters()).doesNotContainKey("credential_rejections");
   }
 
+  /** An overloaded node keeps a dead peer in its table, and sends every exchange to that peer. */
+  @Test
+  void overloadedOwnersKeepServingMembersAfterCrashOfPeer() {
+    startCluster(3);
+    SimulatedClient member = cluster.addClient(createMember("ada", ISSUED_MILLIS));
+    member.readSnapshot(List.of(KEY));
+    runSeconds(60);
+    cluster.setCpuSlowdowns(List.of(300.0));
+    cluster.getNodes().forEach(node -> node.getHost().setQueueDelay(Duration.ofMillis(200)));
+    IntStream.range(0, 16).forEach(index -> startReadLoop(addClient()));
+    runSeconds(5);
+    nodeC.crash();
+    List<Envelope> catchUpReplies =
+        watchMessages(
+            Messages.matchMessage(message -> message.getFindPeersReply().getIsCatchingUp()));
+
+    for (int index = 0; index < 60; index++) {
+      member.startSnapshot(List.of(KEY));
+      runSeconds(2);
+    }
+
+    assertThat(catchUpReplies).isEmpty();
+  }
+
+  private static void startReadLoop(SimulatedClient client) {
+    client.startSnapshot(List.of(KEY)).addCallback(records -> startReadLoop(client));
+  }
+
   /** Only B has the revocation, and the lost owner is the one that the revoker reached. */
   @Test
   void servesValidMemberAfterRestartOfAllNodesWithLostMinority() {
