@@ -17,7 +17,7 @@ an import of the base and an increment left 8 of 40 deleted records live. A mark
 | One marker for each export | A second export since the same base lists the deletion again. |
 | A marker without the prefix | An increment of `hold/` would suppress the same deletion in the increment of `item/`. |
 
-**Cost.** One tombstone for each unmatched deletion, as an increment without a prefix has, and one read for each 64 deletions. An increment that is imported before its base has [its own fix](marker-keeps-imported-base.md).
+**Cost.** One tombstone for each unmatched deletion, as an increment without a prefix has, and one read for each 64 deletions. If an increment is imported before its base and again after it, its deletions are skipped and named.
 The key's versions still start at 1. An import by an earlier release has left no marker.
 
 **Exported copies.** At first no export had the markers, so in a copy of the target a repeated increment still deleted the later commit. A marker's hash now ends with a constant (`MarkerKeys`), which tells it

@@ -13,8 +13,8 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
@@ -56,7 +56,7 @@ final class DeletionMarkers {
   private record KeyVersion(ByteString keyHash, long version) {}
 
   /** At most one for each matched deletion of the input. */
-  private final Map<KeyVersion, String> networksByMarkedDeletion = new ConcurrentHashMap<>();
+  private final Set<KeyVersion> markedDeletions = ConcurrentHashMap.newKeySet();
 
   /**
    * Reads the markers of {@code batch}, and returns the request that creates those of its unmatched
@@ -73,30 +73,23 @@ final class DeletionMarkers {
       long version = requireNonNull(stored.get(markerKeys.get(index))).getVersion();
       boolean isMarked = version == KeyLayout.RETIRED_ORPHAN_VERSION;
       if (isMarked && deletion.isMatched()) {
-        networksByMarkedDeletion.put(
-            new KeyVersion(computeHash(deletion.key()), deletion.version()), deletion.network());
+        markedDeletions.add(new KeyVersion(computeHash(deletion.key()), deletion.version()));
       } else if (!isMarked && !deletion.isMatched()) {
         expectedVersions.put(markerKeys.get(index), version);
       }
     }
     TransactionRequest.Builder builder = TransactionRequest.newBuilder();
-    expectedVersions.forEach((key, version) -> addMarker(builder, key, version));
+    expectedVersions.forEach(
+        (key, version) ->
+            builder
+                .expect(key, version)
+                .write(key, new Write.Delete(KeyLayout.RETIRED_ORPHAN_VERSION)));
     return builder.build();
   }
 
-  static void addMarker(TransactionRequest.Builder builder, String markerKey, long storedVersion) {
-    builder
-        .expect(markerKey, storedVersion)
-        .write(markerKey, new Write.Delete(KeyLayout.RETIRED_ORPHAN_VERSION));
-  }
-
-  /**
-   * Returns the network of the deletion {@code record} if an earlier import of it has matched no
-   * record, or null.
-   */
-  @Nullable String findMarkedNetwork(String key, VersionedValue record) {
-    return record.isPresent()
-        ? null
-        : networksByMarkedDeletion.get(new KeyVersion(computeHash(key), record.getVersion()));
+  /** Returns whether an earlier import of the deletion {@code record} has matched no record. */
+  boolean isMarked(String key, VersionedValue record) {
+    return !record.isPresent()
+        && markedDeletions.contains(new KeyVersion(computeHash(key), record.getVersion()));
   }
 }

@@ -139,7 +139,6 @@ final class RecordImporter {
       Suppliers.memoize(() -> runPreparation(ImportPreparation::checkForeignOutcomes));
   private final DeletionMatcher deletions = new DeletionMatcher();
   private final DeletionMarkers markers = new DeletionMarkers();
-  private final ImportedRecordMarkers recordMarkers = new ImportedRecordMarkers();
   private final ImportReader reader = new ImportReader();
   private long pendingBytes;
   private long batchCount;
@@ -198,7 +197,6 @@ final class RecordImporter {
       ImportSelection selection = new ImportSelection(input, exports, this::scanPrefix);
       MarkerFilter markerFilter = new MarkerFilter(selection.iterateRecordsOfMarkerNetworks());
       RevocationImporter.importRevocations(connection, exports, timeoutMillis);
-      recordMarkers.scanMarkers(connection, exports, timeoutMillis);
       runBatches(
           selection.iteratePrefixDeletions(),
           DeletionMarkers.Deletion::computeMarkerKey,
@@ -455,54 +453,14 @@ final class RecordImporter {
     return new Write.Put(value, Math.max(version, minVersion));
   }
 
-  /**
-   * Returns whether {@code item} is a marked deletion, and {@code current} may be a later commit.
-   */
-  private boolean precedesCommit(QuorateClient client, Item item, VersionedValue current) {
-    String network = markers.findMarkedNetwork(item.key(), item.record());
-    if (network == null || !current.isPresent()) {
-      return network != null;
-    }
-    String markerKey =
-        ImportedRecordMarkers.computeMarkerKey(
-            connection.getLayout(), item.key(), current, network);
-    return requireNonNull(client.getSnapshot(markerKey).get(markerKey)).getVersion()
-        != KeyLayout.RETIRED_ORPHAN_VERSION;
-  }
-
-  private Map<String, String> findRecordMarkerKeys(List<Item> batch) {
-    Map<String, String> markerKeysByKey = new HashMap<>();
-    for (Item item : batch) {
-      String markerKey =
-          recordMarkers.findMarkerKey(connection.getLayout(), item.key(), item.record());
-      if (markerKey != null) {
-        markerKeysByKey.put(item.key(), markerKey);
-      }
-    }
-    return markerKeysByKey;
-  }
-
-  private static void addRecordMarkers(
-      QuorateClient client, List<String> markerKeys, TransactionRequest.Builder builder) {
-    if (!markerKeys.isEmpty()) {
-      client
-          .getSnapshot(markerKeys)
-          .forEach(
-              (key, stored) -> {
-                if (stored.getVersion() != KeyLayout.RETIRED_ORPHAN_VERSION) {
-                  DeletionMarkers.addMarker(builder, key, stored.getVersion());
-                }
-              });
-    }
-  }
-
-  private boolean shouldWrite(
-      QuorateClient client, Item item, VersionedValue current, Route route) {
+  private boolean shouldWrite(Item item, VersionedValue current, Route route) {
     boolean isNewer = item.raiseVersion(route, current) > current.getVersion();
     if (mode == ImportMode.OVERWRITE || current.getVersion() <= route.getVersionFloor()) {
       return isNewer || !item.hasValueOf(current);
     }
-    return mode == ImportMode.OVERWRITE_OLDER && isNewer && !precedesCommit(client, item, current);
+    return mode == ImportMode.OVERWRITE_OLDER
+        && isNewer
+        && !markers.isMarked(item.key(), item.record());
   }
 
   /** A retry may take a new ID even after an unknown result: the version checks admit only one. */
@@ -511,10 +469,9 @@ final class RecordImporter {
     // Only a write checks the guess, and deleting a new key is not one.
     boolean writesAll =
         Iterables.all(batch, item -> item.getVersion() > 0 || item.record().isPresent());
-    Map<String, String> markerKeysByKey = findRecordMarkerKeys(batch);
     for (boolean skipsRead = expectsNewKeys && writesAll; ; skipsRead = false) {
       OrphanTombstones orphans = readOrphans(client, Lists.transform(batch, Item::key));
-      if (batch.size() + orphans.getCount() + markerKeysByKey.size() > Limits.MAX_RECORD_COUNT) {
+      if (batch.size() + orphans.getCount() > Limits.MAX_RECORD_COUNT) {
         int middle = batch.size() / 2;
         return importBatch(client, batch.subList(0, middle))
             .addResult(importBatch(client, batch.subList(middle, batch.size())));
@@ -523,7 +480,6 @@ final class RecordImporter {
           skipsRead && orphans.getCount() == 0 ? ImmutableMap.of() : readRecords(client, batch);
       TransactionRequest.Builder builder = TransactionRequest.newBuilder();
       List<String> skippedKeys = new ArrayList<>();
-      List<String> markerKeys = new ArrayList<>();
       int writtenCount = 0;
       ImportFloors floors =
           new ImportFloors(
@@ -537,7 +493,7 @@ final class RecordImporter {
                 ? row
                 : new VersionedValue(
                     OrphanTombstones.addOffset(row.getVersion(), offset), row.getBytes());
-        boolean isWritten = shouldWrite(client, item, current, route);
+        boolean isWritten = shouldWrite(item, current, route);
         if (offset > 0
             && item.record().isPresent()
             && (isWritten || item.isMergedInto(row, route, offset))) {
@@ -548,10 +504,6 @@ final class RecordImporter {
             checkReadiness(writeReadiness);
           }
           writtenCount++;
-          // At a lower stored version the record keeps the version that its marker names.
-          if (markerKeysByKey.containsKey(item.key()) && current.getVersion() < item.getVersion()) {
-            markerKeys.add(markerKeysByKey.get(item.key()));
-          }
           builder
               .expect(item.key(), row.getVersion())
               .write(item.key(), createWrite(item, current, route, offset));
@@ -563,7 +515,6 @@ final class RecordImporter {
           skippedKeys.add(item.key());
         }
       }
-      addRecordMarkers(client, markerKeys, builder);
       if (commitWrites(client, builder.buildForNetwork(connection.getInvite()), deadlineNanos)) {
         return new BatchResult(
             writtenCount, batch.size() - writtenCount - skippedKeys.size(), skippedKeys);
