@@ -33,7 +33,7 @@ README and CHANGELOG are at the root, other `.md` files are under `docs/`, and a
 - V1 `declareWrites` changes no result; with one `getAll`, a commit takes two and a half round trips. (java-api.md)
 - V2 A Java function's `add`s or `append`s to one key stay one guarded update, with no read. (guarantees.md)
 - V3 Overlapping guarded updates usually need no extra round, and commit if their client vanishes after its proposal. Readers write no records. (guarantees.md)
-- V13 A contended record commits 1.4 to 1.7 times a second at wide-area delays. (java-api.md)
+- V13 A contended record commits about once a second at wide-area delays. (java-api.md)
 
 ## IDs
 
@@ -293,4 +293,4 @@ README and CHANGELOG are at the root, other `.md` files are under `docs/`, and a
 | W20 | D1 | A node's invite reads and writes records | No | Dropped by design |
 | W21 | X4 | `--keep-generation`, and `--since` with an export of any release | No | Dropped. `--keep-invites` and a revival replace the option |
 | W22 | R8, S3, J14, S2, F8, H9, V2, V3 | Eight sentences that a rewrite of the changelog dropped | No | [Restored](../docs/guarantees.md#smaller-promises), with their tests. J14 needed a [fix](bugs/pause-waits-for-hung-disk.md) |
-| W23 | V1, V13, H11 | Two round trips; about two commits a second on one record; no exception for `/v1` clients | Yes | The price of [conditional writes](conditional-writes.md#cost), and of two fixes for late and repeated commits |
+| W23 | V1, V13, H11 | Two round trips; about two commits a second on one record; no exception for `/v1` clients | Yes | The price of [conditional writes](conditional-writes.md#cost), of [a waiter's rule](bugs/revival-lowers-version-in-healthy-shard.md), and of two fixes for late and repeated commits |

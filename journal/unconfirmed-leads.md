@@ -82,3 +82,11 @@ All are from reading the code.
 
 - A delegate draws its ID at the depth of its deepest known route. If the member's receipt is then in another shard, a loss of the delegate's decision shard keeps the member's ID unsettled. By reading.
 - A TypeScript commit that every gateway refuses for its host is `unknown` without a message. By reading.
+
+## From tests of the last fixes
+
+- Once, 34 IDs were still open 30 to 60 s after their calls, on 7 cold nodes that shared one core. That was before the fixes of [regional-late-settlement](bugs/regional-late-settlement.md).
+- Once, nothing committed for 12.6 s with one of five nodes paused, after restarts and with wrong clocks. Once, appends took up to 10 s after a restart.
+- A member's function with over 1 MiB of reads on a busy key timed out at delays of 50 to 300 ms, before and after the fix of its refusal.
+- `import --timeout 3m` once reported its timeout after about 90 s, after `recover --create-empty`.
+- By reading: the TypeScript client stays on a gateway that answers 401, and an overloaded node may ping only dead machines.

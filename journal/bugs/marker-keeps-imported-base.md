@@ -8,6 +8,9 @@
 
 **To avoid it,** import the base first, or repeat the increment with `--overwrite`.
 
-**Fix to try.** An import that writes a record below a marked deletion of its own network retires that marker. A marker's key includes the deletion's version, so that needs a scan. No attempt was built.
+**Fix to try.** An import that writes a record below a marked deletion of its own network retires that marker. A marker's key includes the deletion's version, so that needs a scan.
+
+**Failed attempt.** fffd37f1 gave a record that was imported after a marker a second marker, with its version and value. That fixed this case. An independent, model-run test then showed that exports passed
+the second marker on, so that an import deleted another network's later commit with that version and value. Its scan also failed in closed shards. It was reverted. Left to try: the importing network's name in that marker.
 
 **Test.** `ImportExportTest#incrementDeletesRecordOfBaseThatWasImportedAfterIt` is expected to fail.
