@@ -21,6 +21,7 @@ import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
+import org.quorate.testkit.simulation.network.Envelope;
 
 /** An adopted network serves only if the copies of its shards agree on every commit. */
 class AdoptionCheckScenarioTest extends ShardedScenario {
@@ -88,9 +89,14 @@ class AdoptionCheckScenarioTest extends ShardedScenario {
     Map<SimulatedNode, DiskImage> earlyImages = captureDisks(otherOwners);
     assertCommitted(startTransfer(addClient()));
     runSeconds(5);
+    List<Envelope> pages = watchMessages(Messages.matchMessage(Message::hasAdoptionPageReply));
 
     adoptAndReviveNetwork(earlyImages, getOwners(revivedPart).get(0));
 
+    // Only a revival from before the copies may explain a loss.
+    assertThat(pages)
+        .extracting(page -> page.message().getAdoptionPageReply().getRevivalMillis())
+        .containsOnly(0L);
     assertThat(hasFailureWarning()).isTrue();
     assertThat(addClient().startSnapshot(List.of(KEY)).awaitResult()).isEmpty();
     openShards();
