@@ -170,3 +170,15 @@ An independent, model-run review read each changed or removed test, checker, mod
 | [reused-id-reported-committed](bugs/reused-id-reported-committed.md) | Holds while a function's retry must be reported as committed. Expiring it, as for 0.1.0, would end both histories with no wrong answer |
 | [postdated-credential-survives-revocation](bugs/postdated-credential-survives-revocation.md) | Holds for today's invites, with a built attempt |
 | [late-http-commit](bugs/late-http-commit.md), [postdated-id-passes-import](bugs/postdated-id-passes-import.md), [restored-copy-revives-refused-id](bugs/restored-copy-revives-refused-id.md), [restore-lowers-versions](bugs/restore-lowers-versions.md) | Hold, except for the lines without floors, whose export could be refused. The previous section's objections are met |
+
+## Without a second reader
+
+Three mutations survived after the last fixes, and their tests were extended. No assertion was removed.
+
+| Test | Why its mutation survived | Change |
+|---|---|---|
+| `ReleasedIdScenarioTest#settlesWithinBoundOfReleaseOnSlowLinks` | A replaced owner now aborts the ID itself | It drops that abort |
+| `UnopenedRevivalScenarioTest#majorityRestartsAfterCommitInLostEpoch` | A restarted owner now ignores the outcome by its origin | It also delivers the outcome without one |
+| `AdoptionCheckScenarioTest#revivalKeepsCopiesFromDifferentTimesClosed` | Not traced; the copies stayed closed anyway | It checks the time of revival in each page |
+
+`RandomRunTest` [exempts three seeds](random-seeds.md#with-an-audit-after-each-conflict), which is weaker.

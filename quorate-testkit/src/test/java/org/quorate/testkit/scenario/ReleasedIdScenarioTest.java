@@ -25,6 +25,8 @@ class ReleasedIdScenarioTest extends Scenario {
   @ValueSource(ints = {0, 7, 14, 600})
   void settlesWithinBoundOfReleaseOnSlowLinks(int postdatedSeconds) {
     TransactionId id = releaseIdOnFormerOwner(Duration.ofSeconds(postdatedSeconds));
+    // Without the former owner's own abort, only its report can settle the ID.
+    dropMessages(Messages.LOCK_REQUEST.and(matchSenders(nodeA)));
 
     cluster.runFor(SETTLE_BOUND.minusSeconds(1));
 

@@ -203,13 +203,34 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     lostOwners.forEach(SimulatedNode::crash);
     outcomes.remove();
     // The client's announcement, which is still in flight, would tell the survivors of the commit.
-    dropMessages(Messages.ANNOUNCEMENT.and(Messages.FROM_NODE.negate()));
+    SimulatedClient relay = cluster.addClient();
+    dropMessages(
+        Messages.ANNOUNCEMENT.and(Messages.FROM_NODE.or(Messages.matchSenders(relay)).negate()));
+    relayOutcomesWithoutOrigin(relay);
     endFault(Fault.CRASH, survivors);
 
     lostOwners.forEach(owner -> endFault(Fault.CRASH, List.of(owner)));
 
     keepLostChains();
     assertOneChainServes("later");
+  }
+
+  /** An outcome has no origin if its sender knows no configuration of the decision shard. */
+  private void relayOutcomesWithoutOrigin(SimulatedClient relay) {
+    watchMessages(
+        envelope -> {
+          Message message = envelope.message();
+          if (message.hasOutcomeOrigin() && Messages.containsHost(survivors, envelope.sender())) {
+            Message.Builder copy =
+                Message.newBuilder()
+                    .setOutcomeAnnouncement(
+                        message.hasOutcomeReply()
+                            ? message.getOutcomeReply()
+                            : message.getOutcomeAnnouncement());
+            cluster.getQueue().scheduleMillis(0, () -> sendMessage(relay, lostOwners, copy));
+          }
+          return false;
+        });
   }
 
   @Test
