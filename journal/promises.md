@@ -1,6 +1,6 @@
 # Promises
 
-This is a model-compiled list of what the requirements and the documents promise. The [known issues](../README.md#known-issues) are the open bugs that break them.
+This is a model-compiled list of what the requirements and the documents promise. The [known issues](../docs/known-issues.md) are the open bugs that break them.
 README and CHANGELOG are at the root, other `.md` files are under `docs/`, and a `.java` source is Javadoc. The labels' numbers have gaps.
 
 ## The requirements
