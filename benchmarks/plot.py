@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from the reports in benchmarks/results. Needs gnuplot."""
+"""Draws the plots of journal/earlier-figures.md from the reports in benchmarks/results. Needs gnuplot."""
 
 import json
 import subprocess
@@ -7,7 +7,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 RESULTS = ROOT / "benchmarks" / "results"
-IMAGES = ROOT / "docs" / "images"
+IMAGES = ROOT / "journal" / "images"
 
 Series = dict[str, list[tuple[float, float]]]
 

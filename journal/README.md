@@ -70,7 +70,8 @@ Each file records one design decision: the problem, every option with its number
 
 ## Speed and overload
 
-- [Where the time goes](time-breakdown.md)
+- [Where the time goes](time-breakdown.md), and [at fff348e9](time-table-fff348e9.md)
+- [Figures of earlier commits](earlier-figures.md)
 - [Waiting for admission](admission.md)
 - [Background work](background-work.md)
 - [The baseline](baseline.md)

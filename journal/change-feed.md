@@ -1,7 +1,7 @@
 # The change feed
 
 **Problem.** An app's server could learn what had changed only from `export --since`, which moved 66 MB for one change. The target for one change among
-1,000,000 records is 1% of a full export's bytes, with no booking waiting for it. The result is 0.003%; [the manual](../docs/changes.md#cost) has the setup.
+1,000,000 records is 1% of a full export's bytes, with no booking waiting for it. The result is 0.003%; [the earlier figures](earlier-figures.md#the-change-feed) have the setup.
 
 ## Choices
 

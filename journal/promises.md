@@ -276,7 +276,7 @@ README and CHANGELOG are at the root, other `.md` files are under `docs/`, and a
 | W3 | F6 | The collapse starts at 20 times the capacity | Yes | `overload-collapse` |
 | W4 | T8 | A member's function may take 3 s on a busy key | Yes | 1 s if it has only `read`: `slow-function-starves` |
 | W5 | F4 | Calls fail for at most 30 s after a partition | Yes | `healed-partition-hides-route` |
-| W6 | | The target for default clients is within 10%, on 10,000 nodes | Yes | The target is restored, and [missed](../docs/performance.md#simulated) |
+| W6 | | The target for default clients is within 10%, on 10,000 nodes | Yes | The target is restored, and [missed](earlier-figures.md#simulated) |
 | W7 | H4 | 512 MiB is enough for a gateway's default limits | No | It is enough to run, and watches past half of the heap get 429 |
 | W8 | R2 | A discarded execution sees no two commits in another order | No | It may: the price of one round |
 | W9 | R4 | No result waits for a watch | No | Up to 5 s, so that the watch does not starve |

@@ -21,7 +21,7 @@ the first half of the period. A reader keeps its barrier for one more round trip
 
 On real nodes the profile still refused a third of its calls on 8 shared cores, and 88% of the hot ones on 3. That is load
 beyond capacity: the simulator, which charges no CPU, answers every call and snapshot, and so do real nodes on the same 3 cores at 30 hot
-bookings a second. [Performance](../../docs/performance.md#guarded-updates-of-one-record) has those runs. How much the bursts after each
+bookings a second. [The earlier figures](../earlier-figures.md#guarded-updates-of-one-record) has those runs. How much the bursts after each
 barrier lower the capacity was not measured.
 
 A member gets these periods [beyond its quota](member-watch-starves-on-busy-key.md).

@@ -17,8 +17,8 @@ import org.quorate.protocol.runtime.Storage;
 import org.quorate.transport.EventLoop;
 
 /**
- * Measures the store alone under a node's access pattern, on Linux. docs/storage.md has the
- * command.
+ * Measures the store alone under a node's access pattern, on Linux. journal/earlier-figures.md has
+ * the command.
  *
  * <p>For each of its keys, a booking reads the row and puts a lock, and then syncs. Later it reads
  * the row again, deletes the lock and puts the row. Half of the accesses go to 1% of the rows.
