@@ -107,7 +107,7 @@ the figure above becomes 5e-10.
 
 ## Format versions
 
-Every stored format and the datagram have a version number; see [storage](../docs/storage.md#format-versions). A member's datagram of
+Every stored format and the datagram have a version number; see [upgrading](../docs/upgrading.md#format-versions). A member's datagram of
 another version is answered with the local version, under the membership tag, so outsiders get no answer.
 
 `StoreFixtureTest` passed with the wall clock 3 years back and 30 years ahead (`faketime`). It failed,

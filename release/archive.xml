@@ -52,6 +52,7 @@
         <include>release/quorate-node.service</include>
         <include>release/nginx-location.conf</include>
         <include>quorate-gateway/src/main/resources/**/openapi.json</include>
+        <include>quorate-testkit/README.md</include>
         <include>quorate-testkit/src/main/resources/**</include>
       </includes>
       <excludes>

@@ -29,7 +29,7 @@ import org.quorate.testkit.cluster.NodeLauncher;
 
 /**
  * Restores the directory of a machine with two nodes that commit e081b48a wrote. Every later
- * release has to pass with these files unchanged; see docs/storage.md.
+ * release has to pass with these files unchanged; see quorate-testkit/README.md.
  */
 @Tag("slow")
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

@@ -42,7 +42,7 @@ import org.quorate.testkit.cluster.ClusterLayout;
 
 /**
  * Adopts the data directory that a release wrote. Every later release has to pass with these files
- * unchanged; see docs/storage.md.
+ * unchanged; see quorate-testkit/README.md.
  */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @ParameterizedClass

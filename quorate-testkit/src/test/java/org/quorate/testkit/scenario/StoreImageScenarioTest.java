@@ -25,7 +25,8 @@ import org.quorate.transport.Identity;
 
 /**
  * Restarts three nodes on the rows that commit e081b48a stored while the client of a transaction
- * had vanished. Every later release has to pass with these files unchanged; see docs/storage.md.
+ * had vanished. Every later release has to pass with these files unchanged; see
+ * quorate-testkit/README.md.
  */
 class StoreImageScenarioTest extends Scenario {
   private static final String OTHER_KEY = "stock/saw";
