@@ -46,7 +46,7 @@ import org.quorate.testkit.cluster.ClusterLayout;
  */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "da1d1ec", "a37714e0", "e081b48a"})
+@ValueSource(strings = {"0.1.0", "da1d1ec", "a37714e0", "e081b48a", "fff348e9"})
 class StoreFixtureTest {
   private static final String LARGE_VALUE =
       IntStream.rangeClosed(1, 15_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
