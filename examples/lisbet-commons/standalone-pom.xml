@@ -9,7 +9,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <quorate.version>0.3.0</quorate.version>
+    <quorate.version>0.4.0</quorate.version>
   </properties>
 
   <repositories>
