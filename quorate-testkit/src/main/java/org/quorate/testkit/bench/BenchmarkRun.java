@@ -69,7 +69,7 @@ public final class BenchmarkRun {
     this.testbed = testbed;
     Dataset dataset = new Dataset(settings.profile(), settings.guarded(), settings.runId());
     HistoryRecorder recorder = new HistoryRecorder(testbed::getMicros, history);
-    recorder.declareLedgers(dataset.getLedgerPrefix());
+    dataset.declareLedgers(recorder);
     workload = new Workload(settings.profile(), dataset, recorder, new OutageLog(settings.seed()));
     // The run ID is mixed in so that runs on one network never draw the same transaction IDs.
     seeds =

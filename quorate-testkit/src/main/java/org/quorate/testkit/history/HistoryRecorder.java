@@ -26,9 +26,16 @@ import org.quorate.protocol.VersionFloors;
  * #getMicros} before the operation begins. Every write to a recorded key must be recorded.
  */
 public final class HistoryRecorder {
+  private static final String PADDING_TEXT = "[padding]";
+
+  /** The recorded value of a ledger that consists of its padding. */
+  public static final Value PADDING_VALUE = summarizeText(PADDING_TEXT);
+
+  private record Ledgers(String keyPrefix, String padding) {}
+
   private final LongSupplier clockMicros;
   private final Consumer<Operation> sink;
-  private final List<String> ledgerPrefixes = new CopyOnWriteArrayList<>();
+  private final List<Ledgers> ledgers = new CopyOnWriteArrayList<>();
   private final Set<CallRecorder> openCalls = new LinkedHashSet<>();
   private volatile boolean subtractsVersionFloors;
 
@@ -45,7 +52,12 @@ public final class HistoryRecorder {
 
   /** Keeps the values under {@code keyPrefix} in full, which the check of appends needs. */
   public void declareLedgers(String keyPrefix) {
-    ledgerPrefixes.add(keyPrefix);
+    declareLedgers(keyPrefix, "");
+  }
+
+  /** Like the other overload, but abbreviates {@code padding} at the start of a value. */
+  public void declareLedgers(String keyPrefix, String padding) {
+    ledgers.add(new Ledgers(keyPrefix, padding));
   }
 
   /** Records an entry that needs no conversion, such as an initial range or an outage. */
@@ -163,7 +175,20 @@ public final class HistoryRecorder {
   }
 
   private Value convertValue(String key, byte[] bytes) {
-    return Value.summarize(bytes, ledgerPrefixes.stream().anyMatch(key::startsWith));
+    for (Ledgers declared : ledgers) {
+      if (key.startsWith(declared.keyPrefix())) {
+        String text = new String(bytes, StandardCharsets.ISO_8859_1);
+        return summarizeText(
+            !declared.padding().isEmpty() && text.startsWith(declared.padding())
+                ? PADDING_TEXT + text.substring(declared.padding().length())
+                : text);
+      }
+    }
+    return Value.summarize(bytes, false);
+  }
+
+  private static Value summarizeText(String text) {
+    return Value.summarize(text.getBytes(StandardCharsets.ISO_8859_1), true);
   }
 
   /** From now on records each version without the floor that a revival has added to it. */

@@ -1,9 +1,11 @@
 package org.quorate.testkit.profile;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static org.quorate.testkit.profile.Ranges.checkFraction;
 import static org.quorate.testkit.profile.Ranges.checkRange;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import org.quorate.api.Limits;
 
 /**
  * How an application and its devices behave.
@@ -37,7 +39,8 @@ public record AppProfile(
     int slowMs,
     double stallFraction,
     int meanStallMs,
-    boolean uniformVanishing) {
+    boolean uniformVanishing,
+    Ledgers ledgers) {
   private static final int MAX_MILLIS = 60_000;
 
   /** The layout of the records that take guarded updates. */
@@ -68,8 +71,31 @@ public record AppProfile(
     }
   }
 
+  /**
+   * The records that each booking with guarded updates changes beyond its picks. Both sets are
+   * picked uniformly, and their sizes are fractions of {@code records.count}, rounded up.
+   *
+   * @param appendsPerBooking the number of large ledgers that a booking appends to
+   * @param valueBytes the initial size of a large ledger
+   * @param busyAccountFraction if positive, a booking moves a fee from a deposit to a busy account
+   */
+  public record Ledgers(
+      int appendsPerBooking, double recordFraction, int valueBytes, double busyAccountFraction) {
+    /** Validates the fields. */
+    public Ledgers {
+      checkRange("app.ledgers.appends_per_booking", appendsPerBooking, 0, 8);
+      checkFraction("app.ledgers.record_fraction", recordFraction);
+      checkRange("app.ledgers.value_bytes", valueBytes, 1, Limits.MAX_VALUE_BYTES / 2.0);
+      checkFraction("app.ledgers.busy_account_fraction", busyAccountFraction);
+    }
+  }
+
   /** Validates the fields. */
   public AppProfile {
+    checkArgument(
+        updates.isSeparate()
+            || (ledgers.appendsPerBooking == 0 && ledgers.busyAccountFraction == 0),
+        "app.ledgers needs app.updates = \"separate\" or \"restricted\"");
     checkRange("app.update_fraction", updateFraction, 0, updates == Updates.NONE ? 0 : 1);
     checkFraction("app.two_step_fraction", twoStepFraction);
     checkFraction("app.decline_fraction", declineFraction);

@@ -32,6 +32,7 @@ public final class Profiles {
           "app",
           "lending",
           "lending-rights",
+          "lending-ledgers",
           "whole-app",
           "unprepared",
           "skewed",
@@ -76,6 +77,9 @@ public final class Profiles {
           NAMES.contains(nameOrFile) ? readBuiltIn(nameOrFile) : readFile(Path.of(nameOrFile));
       for (String optionalTable : List.of("app", "repair")) {
         tree.putIfAbsent(optionalTable, readBuiltIn("standard").get(optionalTable));
+      }
+      if (tree.get("app") instanceof ObjectNode app) {
+        app.putIfAbsent("ledgers", readBuiltIn("standard").at("/app/ledgers"));
       }
       if (tree.get("clients") instanceof ObjectNode clients) {
         clients.putIfAbsent("watched_record_count", clients.numberNode(0));

@@ -11,6 +11,8 @@ import org.quorate.testkit.profile.AppProfile;
 
 /** Draws {@link BookingPlan}s according to the {@code app} table of a profile. */
 record BookingPlanner(AppProfile app, Dataset dataset, RecordPicker picker, Random random) {
+  private static final long FEE = 1;
+
   /** Draws a booking that includes {@code requiredIndexes}. */
   BookingPlan drawBooking(List<Integer> requiredIndexes) {
     boolean hasUpdates = random.nextDouble() < app.updateFraction();
@@ -31,7 +33,32 @@ record BookingPlanner(AppProfile app, Dataset dataset, RecordPicker picker, Rand
         amounts.merge(indexes.get(0), 2 * amount, Long::sum);
       }
     }
+    if (hasUpdates) {
+      addLedgerUpdates(amounts);
+    }
     return drawPlan(amounts, hasUpdates);
+  }
+
+  /** Adds the large ledgers and the fee. A member may credit only what it debits. */
+  private void addLedgerUpdates(Map<Integer, Long> amounts) {
+    AppProfile.Ledgers ledgers = app.ledgers();
+    if (ledgers.appendsPerBooking() > 0) {
+      dataset
+          .pickLargeLedgers(ledgers.appendsPerBooking(), random)
+          .forEach(index -> amounts.put(index, 0L));
+    }
+    if (ledgers.busyAccountFraction() > 0) {
+      int depositIndex =
+          amounts.keySet().stream()
+              .filter(dataset::isDeposit)
+              .findFirst()
+              .orElseGet(
+                  () ->
+                      dataset.getSeparateIndex(
+                          picker.pickIndexes(List.of(), 1).iterator().next() & ~1));
+      amounts.merge(depositIndex, -FEE, Long::sum);
+      amounts.put(dataset.pickBusyAccount(random), FEE);
+    }
   }
 
   /** Draws a booking that takes one unit from the stock of the sale. */

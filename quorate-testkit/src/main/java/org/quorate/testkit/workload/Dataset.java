@@ -2,25 +2,30 @@ package org.quorate.testkit.workload;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.api.Permission;
 import org.quorate.api.VersionedValue;
+import org.quorate.testkit.history.HistoryRecorder;
 import org.quorate.testkit.history.Operation;
+import org.quorate.testkit.history.Read;
 import org.quorate.testkit.history.Value;
 import org.quorate.testkit.profile.AppProfile;
 import org.quorate.testkit.profile.Profile;
 
 /**
  * The records of one run: accounts whose values start with a decimal balance. The ordinary records
- * have the lowest indexes, the busy ones follow, then the stock of a sale, the deposits and the
- * ledgers, which start absent. Immutable.
+ * have the lowest indexes, the busy ones follow, then the stock of a sale, the deposits, the busy
+ * accounts, the large ledgers and the other ledgers, which start absent. Immutable.
  *
  * <p>Records with the same initial balance form a tier and share a key prefix, so a history
  * describes the initial state of millions of records in a few entries.
@@ -46,6 +51,10 @@ public final class Dataset {
   private final boolean isRestricted;
   private final int firstDepositIndex;
   private final int depositCount;
+  private final int firstBusyAccountIndex;
+  private final int firstLedgerIndex;
+  private final int largeLedgerCount;
+  private final String largeLedgerPadding;
   private final List<Long> tierBalances = new ArrayList<>();
   private final List<Integer> busyRecordTiers = new ArrayList<>();
 
@@ -77,6 +86,12 @@ public final class Dataset {
     checkArgument(
         !isRestricted || !guarded, "--guarded does not apply to app.updates = \"restricted\"");
     depositCount = profile.app().updates().isSeparate() ? (records.count() + 1) / 2 : 0;
+    AppProfile.Ledgers ledgers = profile.app().ledgers();
+    firstBusyAccountIndex = firstDepositIndex + depositCount;
+    firstLedgerIndex = firstBusyAccountIndex + countRecords(ledgers.busyAccountFraction());
+    largeLedgerCount =
+        Math.max(ledgers.appendsPerBooking(), countRecords(ledgers.recordFraction()));
+    largeLedgerPadding = ".".repeat(ledgers.valueBytes());
   }
 
   /** Returns whether bookings use guarded updates. Values then consist of the balance alone. */
@@ -84,9 +99,9 @@ public final class Dataset {
     return guarded;
   }
 
-  /** Returns the number of records that are loaded: all but the ledgers. */
+  /** Returns the number of records that are loaded: all but the absent ledgers. */
   public int getRecordCount() {
-    return firstDepositIndex + depositCount;
+    return firstLedgerIndex + largeLedgerCount;
   }
 
   /** Returns the number of keys, the ledgers included. */
@@ -94,18 +109,31 @@ public final class Dataset {
     return getRecordCount() + depositCount;
   }
 
-  /** Returns the prefix of the keys that bookings append to. */
-  public String getLedgerPrefix() {
-    return runPrefix + "ledger/";
+  /** Makes {@code recorder} keep the ledgers' values, without the padding of the large ones. */
+  public void declareLedgers(HistoryRecorder recorder) {
+    recorder.declareLedgers(getLedgerPrefix(), largeLedgerPadding);
+  }
+
+  /** Returns the indexes of {@code count} distinct large ledgers. */
+  IntStream pickLargeLedgers(int count, Random random) {
+    return random.ints(firstLedgerIndex, getRecordCount()).distinct().limit(count);
+  }
+
+  int pickBusyAccount(Random random) {
+    return random.nextInt(firstBusyAccountIndex, firstLedgerIndex);
+  }
+
+  boolean isDeposit(int index) {
+    return index >= firstDepositIndex && index < firstBusyAccountIndex;
   }
 
   /** Returns the deposit or ledger that is as popular as the ordinary record {@code index}. */
   int getSeparateIndex(int index) {
-    return firstDepositIndex + index % 2 * depositCount + index / 2;
+    return (index % 2 == 0 ? firstDepositIndex : getRecordCount()) + index / 2;
   }
 
   boolean isLedger(int index) {
-    return index >= getRecordCount();
+    return index >= firstLedgerIndex;
   }
 
   /** Returns whether record {@code index} can take a guarded update. */
@@ -131,9 +159,12 @@ public final class Dataset {
     if (!isRestricted) {
       return List.of(Permission.parse("read,write:" + runPrefix + "*"));
     }
+    String accountRights = firstLedgerIndex > firstBusyAccountIndex ? "debit,credit:" : "debit:";
     return Stream.concat(
             Stream.of(
-                "debit:" + getAccountPrefix(), "append:" + getLedgerPrefix(), "read:" + runPrefix),
+                accountRights + getAccountPrefix(),
+                "append:" + getLedgerPrefix(),
+                "read:" + runPrefix),
             IntStream.range(0, tierBalances.size())
                 .mapToObj(tier -> "write:" + getTierPrefix(tier) + WRITABLE_INFIX))
         .map(text -> Permission.parse(text + "*"))
@@ -150,14 +181,23 @@ public final class Dataset {
     for (int tier = 0; tier < tierBalances.size(); tier++) {
       entries.add(new Operation.InitialRange(getTierPrefix(tier), 1, tierBalances.get(tier)));
     }
-    long total = IntStream.range(0, getRecordCount()).mapToLong(this::getInitialBalance).sum();
-    entries.add(new Operation.ConservedSum(getAccountPrefix(), getRecordCount(), total));
+    long total = IntStream.range(0, firstLedgerIndex).mapToLong(this::getInitialBalance).sum();
+    entries.add(new Operation.ConservedSum(getAccountPrefix(), firstLedgerIndex, total));
+    if (largeLedgerCount > 0) {
+      entries.add(
+          new Operation.InitialRecords(
+              IntStream.range(firstLedgerIndex, getRecordCount())
+                  .mapToObj(index -> new Read(getKey(index), 1, HistoryRecorder.PADDING_VALUE))
+                  .toList()));
+    }
     return entries;
   }
 
   /** Returns the first version's value of record {@code index}. */
   public byte[] createInitialValue(int index) {
-    return encodeValue(index, getInitialBalance(index), "");
+    return isLedger(index)
+        ? largeLedgerPadding.getBytes(StandardCharsets.US_ASCII)
+        : encodeValue(index, getInitialBalance(index), "");
   }
 
   /** Returns the index of the sale's stock record, or -1 if the profile has no sale. */
@@ -188,6 +228,9 @@ public final class Dataset {
   }
 
   int getValueSize(int index) {
+    if (isLedger(index) && index < getRecordCount()) {
+      return largeLedgerPadding.length();
+    }
     SplittableRandom random = new SplittableRandom(index);
     return random.nextDouble() < records.largeFraction()
         ? random.nextInt(records.largeMinBytes(), records.largeMaxBytes() + 1)
@@ -198,6 +241,17 @@ public final class Dataset {
     return index < records.count() || index >= firstDepositIndex
         ? (int) ((index + 1L) * TIER_STRIDE % ordinaryTierCount)
         : busyRecordTiers.get(index - records.count());
+  }
+
+  private int countRecords(double fraction) {
+    return BigDecimal.valueOf(fraction)
+        .multiply(BigDecimal.valueOf(records.count()))
+        .setScale(0, RoundingMode.CEILING)
+        .intValueExact();
+  }
+
+  private String getLedgerPrefix() {
+    return runPrefix + "ledger/";
   }
 
   private String getAccountPrefix() {

@@ -1,13 +1,17 @@
 package org.quorate.testkit.bench;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
@@ -15,6 +19,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
+import org.quorate.testkit.history.CallResult;
+import org.quorate.testkit.history.Mutation;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.Read;
 import org.quorate.testkit.history.Value;
@@ -77,6 +83,43 @@ class BenchmarkRunTest {
 
     assertPassed(report);
     assertThat(report.path("results").fieldNames()).toIterable().containsExactly("committed");
+  }
+
+  @Test
+  void appendsToTwoLargeLedgersAndCreditsBusyAccountInEachBooking() throws IOException {
+    List<Operation> history = new ArrayList<>();
+    JsonNode report =
+        runProfile(
+            "lending-ledgers",
+            0.002,
+            false,
+            10,
+            operation -> {
+              history.add(operation);
+              return operation;
+            });
+
+    assertPassed(report);
+    assertThat(report.path("results").fieldNames()).toIterable().containsExactly("committed");
+    List<String> largeLedgerKeys =
+        Streams.stream(Iterables.filter(history, Operation.InitialRecords.class))
+            .flatMap(initial -> initial.reads().stream().map(Read::key))
+            .toList();
+    assertThat(largeLedgerKeys).hasSize(200);
+    assertThat(Iterables.filter(history, Operation.Call.class))
+        .filteredOn(call -> call.result() == CallResult.COMMITTED)
+        .isNotEmpty()
+        .extracting(call -> requireNonNull(Iterables.getLast(call.executions()).request()).writes())
+        .allSatisfy(
+            writes -> {
+              assertThat(writes)
+                  .filteredOn(write -> largeLedgerKeys.contains(write.key()))
+                  .hasSize(2);
+              assertThat(Iterables.filter(writes, Mutation.Add.class))
+                  .filteredOn(add -> add.delta() > 0)
+                  .extracting(Mutation::key)
+                  .containsExactly("bench/test/account/0/15000");
+            });
   }
 
   @Test
