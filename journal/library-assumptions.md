@@ -113,3 +113,19 @@ another version is answered with the local version, under the membership tag, so
 `StoreFixtureTest` passed with the wall clock 3 years back and 30 years ahead (`faketime`). It failed,
 as it should, when the key prefix of the locks or of the registers was changed. `ArchitectureTest`
 failed when a client class named `QuorateNode`, and when a DHT class called `System.nanoTime`.
+
+## A review of fff348e9
+
+An independent, model-run review found these. Each named test failed before its fix.
+
+| Assumption | What is true | Change | Test |
+|---|---|---|---|
+| Closing a silent HTTP/2 connection ends it | Without `SO_LINGER`, the JDK's TLS socket waits for the lock of a blocked upload, and OkHttp keeps using the connection | A linger time of 0 before the close | `DeploymentTest#replacesHttp2ConnectionWithBlockedUpload` |
+| Truncating the reserve frees blocks | Btrfs frees only whole extents | One file for each start, which is deleted whole | `StoreProcessTest#storeOpensOnFullBtrfs`, on a real image |
+| The node may use the blocks that it frees | On ext4, not until the free blocks exceed root's reservation | The node still cannot start. The error and the manual name the cause | `StoreProcessTest#errorNamesReservedBlocksOfFullFileSystem` |
+| `FileStore.type()` reveals Btrfs | It names the overlay, or the covered one of two stacked mounts | A device without an entry in sysfs may be several. Bcachefs reports its first device, by Linux's source, so its type is still checked, and a stacked mount still hides it | `ReadErrorTest#readErrorOfVolumeWithoutSysfsEntryDiscardsNothing` |
+| An undecodable argument has U+FFFD | On Windows the JDK's launcher converts to the ANSI code page, with `?` or a similar letter | Only documented. `GetCommandLineW` would need a parser of the command line, and no Windows was available to run it | None |
+| Node.js 20.3 is enough | `process.getBuiltinModule` came with 20.16 and 22.3 | `engines` requires those | None |
+| Jetty 12.1.15 cancels a pending write cleanly | At an idle timeout it can log a `NullPointerException` | Jetty 12.1.16 | None |
+
+The two tests on disk images need root, and are skipped without it.

@@ -6,7 +6,8 @@
 
 **Cause.** A start extracts two native libraries, and SQLite has to create the index of its WAL.
 
-**Fix.** The data directory has a file `reserve` of 4 MiB. A start that finds less than 2 MiB free truncates it by the difference, and a later one restores it.
+**Fix.** The data directory has two reserve files of 2 MiB. A start that finds less than 2 MiB free deletes one, and a later one restores it.
+The first fix truncated one file of 4 MiB, which [frees nothing on Btrfs](../library-assumptions.md#a-review-of-fff348e9).
 
 **Cost.** 4 MiB for each node, also in its backups.
 

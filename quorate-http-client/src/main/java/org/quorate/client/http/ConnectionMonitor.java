@@ -147,6 +147,8 @@ final class ConnectionMonitor implements Interceptor {
 
     private void closeSocket() {
       try {
+        // Otherwise a TLS socket's close waits for ever behind a blocked write.
+        connection.socket().setSoLinger(/* on= */ true, /* linger= */ 0);
         connection.socket().close();
       } catch (IOException exception) {
         LOGGER.debug("Could not close a silent connection", exception);

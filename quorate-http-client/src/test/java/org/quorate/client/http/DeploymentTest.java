@@ -135,6 +135,22 @@ class DeploymentTest extends NetworkTest {
     assertThat(client.withTimeout(Duration.ofSeconds(40)).getRecord("a").isPresent()).isFalse();
   }
 
+  /** Each zero byte is a 6-byte escape, so the body of 6 MB fills the socket's buffers. */
+  @Test
+  @RestoreSystemProperties
+  void replacesHttp2ConnectionWithBlockedUpload() throws Exception {
+    TcpRelay relay = startNginxBehindRelay("http2_body_preread_size 8m;");
+    RecordClient client = network.connectHttp(network.invite, relay.getUrl());
+    TransactionId id = client.createTransactionId();
+    TransactionRequest.Builder request = TransactionRequest.newBuilder();
+    List.of("a", "b", "c", "d").forEach(key -> request.put(key, new byte[250_000]));
+
+    relay.holdOpenConnections();
+
+    assertThat(client.withTimeout(Duration.ofSeconds(40)).commit(id, request.build()))
+        .isEqualTo(new TransactionResult.Committed(id));
+  }
+
   /** The open response stands for a watch whose thread has not released its call yet. */
   @Test
   @RestoreSystemProperties
@@ -171,14 +187,14 @@ class DeploymentTest extends NetworkTest {
   }
 
   /** Returns a relay without connections, once nginx answers. */
-  private TcpRelay startNginxBehindRelay() throws Exception {
-    URI url = startNginx();
+  private TcpRelay startNginxBehindRelay(String... serverDirectives) throws Exception {
+    URI url = startNginx(serverDirectives);
     trustCertificate();
     network.connectHttp(network.invite, url).getNetworkTime();
     return network.addResource(new TcpRelay(url));
   }
 
-  private URI startNginx() throws Exception {
+  private URI startNginx(String... serverDirectives) throws Exception {
     String openssl =
         "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out certificate.pem";
     assertThat(startProcess(openssl.split(" ")).waitFor()).isZero();
@@ -203,7 +219,7 @@ class DeploymentTest extends NetworkTest {
           }
         }
         """
-            .formatted(port, location));
+            .formatted(port, String.join("\n", serverDirectives) + location));
     startProcess("nginx", "-p", directory.toString(), "-c", "nginx.conf");
     return URI.create("https://127.0.0.1:" + port);
   }

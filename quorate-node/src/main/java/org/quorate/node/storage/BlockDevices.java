@@ -6,13 +6,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 
 /** What Linux's sysfs shows of the block devices under a directory. */
 public final class BlockDevices {
-  /** These file systems manage their own devices, so sysfs does not list them. */
-  private static final Set<String> POOLED_TYPES = Set.of("bcachefs", "btrfs", "zfs");
-
   private BlockDevices() {}
 
   /** Returns the entry of the device of {@code path}, which has Unix attributes. May not exist. */
@@ -25,8 +21,12 @@ public final class BlockDevices {
 
   /** Returns whether the volume of {@code path} has several devices, or does not show how many. */
   static boolean maySpanDevices(Path path, Path sysfsDirectory) throws IOException {
-    return hasSeveralDevices(findSysfsEntry(path, sysfsDirectory))
-        || POOLED_TYPES.contains(Files.getFileStore(path).type());
+    Path entry = findSysfsEntry(path, sysfsDirectory);
+    // Btrfs and ZFS manage their own devices, and an overlay hides its file system.
+    // Bcachefs reports the number of its first device.
+    return !Files.exists(entry)
+        || hasSeveralDevices(entry)
+        || Files.getFileStore(path).type().equals("bcachefs");
   }
 
   private static boolean hasSeveralDevices(Path entry) throws IOException {

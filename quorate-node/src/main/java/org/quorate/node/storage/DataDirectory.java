@@ -92,8 +92,13 @@ public final class DataDirectory implements Closeable {
     }
     Path path = directory.toRealPath();
     // The lock already needs space, for its native library.
-    ReserveFile.releaseSpace(path);
-    DirectoryLock lock = DirectoryLock.tryLockDirectory(path, engine::tryLockDirectory);
+    ReserveFiles.releaseSpace(path);
+    DirectoryLock lock;
+    try {
+      lock = DirectoryLock.tryLockDirectory(path, engine::tryLockDirectory);
+    } catch (IOException exception) {
+      throw ReserveFiles.explainFailure(path, exception);
+    }
     if (lock == null) {
       throw new InUseException("data directory " + path + " is in use by another node");
     }
@@ -186,7 +191,7 @@ public final class DataDirectory implements Closeable {
   public OpenedStore openStore(
       ByteString networkId, StoreOptions options, Scheduler scheduler, Executor loop)
       throws IOException {
-    ReserveFile.reserveSpace(path);
+    ReserveFiles.reserveSpace(path);
     SqliteStorage storage =
         SqliteStorage.open(
             storeDirectory,
@@ -259,7 +264,7 @@ public final class DataDirectory implements Closeable {
       DurableFiles.syncFile(target);
     }
     DurableFiles.deleteDirectory(storeDirectory);
-    Files.deleteIfExists(path.resolve(ReserveFile.FILE_NAME));
+    ReserveFiles.deleteFiles(path);
     DurableFiles.syncFile(path);
   }
 

@@ -289,7 +289,8 @@ class DataDirectoryTest {
     assertThat(root.resolve("data/damaged-2/label")).hasContent("store 1");
     try (Stream<Path> files = Files.list(directory.getPath())) {
       assertThat(files.map(file -> file.getFileName().toString()))
-          .containsExactlyInAnyOrder("lock", "reserve", "store", "damaged-1", "damaged-2");
+          .containsExactlyInAnyOrder(
+              "lock", "reserve", "reserve-2", "store", "damaged-1", "damaged-2");
     }
   }
 

@@ -45,6 +45,7 @@ class ReadErrorTest {
   /** The first store checkpoints every batch, and the second leaves its batches in the log. */
   @BeforeEach
   void writeStore() throws IOException {
+    Files.createDirectories(BlockDevices.findSysfsEntry(directory, sysfsDirectory));
     Random random = new Random(1);
     for (long checkpointBytes : new long[] {1, 1 << 20}) {
       try (SqliteStorage storage = openStorage(checkpointBytes)) {
@@ -158,6 +159,21 @@ class ReadErrorTest {
 
     isBlockFailing = (file, offset) -> false;
     engine.isQueryFailing = (sql, arguments) -> false;
+    verifyStoreIsIntact();
+  }
+
+  /** Btrfs has no entry in sysfs, and an overlay or a covered mount hides its type. */
+  @Test
+  void readErrorOfVolumeWithoutSysfsEntryDiscardsNothing() throws IOException {
+    Files.delete(BlockDevices.findSysfsEntry(directory, sysfsDirectory));
+    Path failingFile = TestFiles.findFile(directory, "redo-*.log");
+    isBlockFailing = (file, offset) -> file.equals(failingFile) && offset == 0;
+
+    assertThatThrownBy(() -> openStorage(1 << 20).close())
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll(failingFile.toString(), "devices may be offline");
+
+    isBlockFailing = (file, offset) -> false;
     verifyStoreIsIntact();
   }
 

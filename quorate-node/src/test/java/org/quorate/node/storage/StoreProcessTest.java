@@ -3,6 +3,7 @@ package org.quorate.node.storage;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
@@ -65,24 +66,53 @@ class StoreProcessTest {
     assertThat(runOnSmallFileSystem("reopen")).containsExactly("recovered 1 tasks");
   }
 
+  /** Btrfs frees an extent only when all of it is removed. */
+  @Test
+  void storeOpensOnFullBtrfs() throws Exception {
+    String mountCommand =
+        "truncate -s 128m \"$0.img\" && mkfs.btrfs -q \"$0.img\" >&2 && mount \"$0.img\" \"$0\"";
+
+    assertThat(runAfterMount("", mountCommand, "reopen")).containsExactly("recovered 1 tasks");
+  }
+
+  /** The remount takes the reserved blocks from the child, once it has filled them. */
+  @Test
+  void errorNamesReservedBlocksOfFullFileSystem() throws Exception {
+    String mountCommand =
+        "mkfs.ext4 -q \"$0.img\" 64m >&2 && mount \"$0.img\" \"$0\" && mkdir \"$0/data\""
+            + " && ! cat /dev/zero >\"$0/filler\" && mount -o remount,resuid=1,resgid=1 \"$0\""
+            + " && set -- setpriv --bounding-set -sys_resource \"$@\"";
+
+    assertThat(runAfterMount("", mountCommand, "open"))
+        .singleElement(STRING)
+        .contains("not opened", "has no space for this user", "reserves blocks for root");
+  }
+
   @Test
   void redoLogDoesNotFillSmallFileSystem() throws Exception {
     assertThat(runOnSmallFileSystem("overwrite")).containsExactly("warnings: []");
   }
 
   private List<String> runOnSmallFileSystem(String mode) throws Exception {
+    return runAfterMount("--map-root-user", "mount -t tmpfs -o size=16m tmpfs \"$0\"", mode);
+  }
+
+  /** Returns the child's output. {@code mountCommand} gets the mount point as {@code $0}. */
+  private List<String> runAfterMount(String unshareOptions, String mountCommand, String mode)
+      throws Exception {
     Path mountPoint = Files.createDirectory(root.resolve("mount"));
     // The mount is private to the child, and ends with it.
     List<String> launcher =
         List.of(
             "sh",
             "-c",
-            "exec unshare --map-root-user --mount sh -c"
-                + " 'mount -t tmpfs -o size=16m tmpfs \"$0\" && exec \"$@\"' \"$0\" \"$@\"",
+            "exec unshare %s --mount sh -c '%s && exec \"$@\"' \"$0\" \"$@\""
+                .formatted(unshareOptions, mountCommand),
             mountPoint.toString());
     List<String> probe = new ArrayList<>(launcher);
     probe.add("true");
-    assumeTrue(new ProcessBuilder(probe).start().waitFor() == 0, "cannot mount a tmpfs");
+    assumeTrue(new ProcessBuilder(probe).start().waitFor() == 0, "cannot run " + mountCommand);
+    Files.deleteIfExists(root.resolve("mount.img"));
 
     Process child = startChild(launcher, mode, mountPoint.resolve("data"));
     try (BufferedReader output = child.inputReader()) {
@@ -93,14 +123,18 @@ class StoreProcessTest {
   }
 
   /**
-   * The child process. Its arguments are "kill", "fill", "overwrite" or "reopen", and a data
-   * directory.
+   * The child process. Its arguments are "kill", "fill", "overwrite", "open" or "reopen", and a
+   * data directory.
    */
   public static void main(String[] arguments) throws IOException {
     Path path = Path.of(arguments[1]);
     ManualLoop loop = new ManualLoop();
     if (arguments[0].equals("overwrite")) {
       overwriteValues(path, loop);
+      return;
+    }
+    if (arguments[0].equals("open")) {
+      printTaskCount(path);
       return;
     }
     try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
@@ -121,6 +155,10 @@ class StoreProcessTest {
     if (arguments[0].equals("reopen")) {
       fillFileSystem(path.resolve("filler"));
     }
+    printTaskCount(path);
+  }
+
+  private static void printTaskCount(Path path) {
     try {
       System.out.println("recovered " + verifyStore(path) + " tasks");
     } catch (IOException exception) {
@@ -152,7 +190,7 @@ class StoreProcessTest {
   }
 
   private static void fillFileSystem(Path filler) {
-    assertThatThrownBy(() -> Files.write(filler, new byte[16 << 20]))
+    assertThatThrownBy(() -> Files.write(filler, new byte[128 << 20]))
         .hasMessageContaining("No space left");
   }
 
