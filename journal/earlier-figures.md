@@ -270,3 +270,18 @@ java -cp "$(dev/incremental_build.py)" org.quorate.cli.ChangeFeedBenchmark netwo
 | The first poll | 35 to 37 ms | 78 to 136 ms |
 
 [The journal](change-feed.md) has the times of the other interfaces.
+
+## The history checker
+
+The checker holds the whole history in memory, about 1.5 kB for each booking, and reads the files in
+parallel. A generated history of an hour of `standard` (10.8 million bookings, 13 GB in 72 files)
+took 5.6 minutes and 16 GB of heap (recorded in commit 4a90f4b), with 6 threads on a 32-core AMD EPYC virtual machine that other
+work kept at a load average near 50, and these flags:
+
+```sh
+export QUORATE_JAVA_OPTIONS="-Xms26g -Xmx26g -Xmn5g -XX:+UseTransparentHugePages -XX:MaxTenuringThreshold=1"
+```
+
+## A slow uplink
+
+In the simulator, a new owner with an uplink of about 125 kbit/s had not copied 5 MB after ten minutes (recorded in commit 4447de9).

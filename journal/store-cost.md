@@ -121,3 +121,18 @@ So no store reaches 64 kB with today's entries and erasure within 10 s. In F the
 
 Wrong guesses: that the overlay caused most of the collections (it caused 15%), and that a B-tree would
 be as fast as the hash maps.
+
+## Reads and scans at fff348e9
+
+A read takes its page from `rows.db` with one system call, and queries SQLite only if that copy fails
+the checksum, as it does while a checkpoint is in the WAL. The last 4,096 small rows that were read are cached.
+
+Rows in memory hold at most 8 MiB of values above 1 KiB, locked rows too. The others are read again
+when they are needed.
+
+A new transaction ID needs no read: its time is above that of every stored outcome in its slot of a
+table in memory. After a restart or a copy, that holds from the next period on.
+
+A worker reads the pages of each scan for a copy, a comparison or an export, so the event loop does not
+wait for them. A block of copied outcomes, or the deletion of a period of them, is one
+replaced range in the log and the overlay.

@@ -31,3 +31,6 @@ release 0.3.0 then fail (`RecordedExchangesTest`), as would every program that u
 `GatewayFaultTest#delayedRequestWithoutIdDoesNotCommit` is expected to fail.
 
 **Failed attempt.** The first fix missed a `PUT` after a locked read, which kept that read's timeout and committed 2 s late in a second model-run test. The `PUT` now shortens it.
+
+**Not built.** The gateway could drop a request whose caller has already closed the connection. That misses a request that a proxy holds on an open connection, and refuses a caller that only half-closes it.
+A redirect to a dated URL would date a `POST`, but fails every caller that follows no redirect, such as plain `curl`.

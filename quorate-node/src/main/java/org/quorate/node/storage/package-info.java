@@ -3,7 +3,7 @@
  *
  * <p>{@link org.quorate.node.storage.SqliteStorage} appends each batch of writes to a redo log,
  * serves recent writes from an in-memory overlay, and checkpoints the overlay into a row table in
- * the background. The log and the table are separate SQLite databases, which a {@link
+ * the background. The table is an SQLite database, which a {@link
  * org.quorate.node.storage.SqliteEngine} opens. See docs/storage.md for the format.
  */
 @NullMarked
