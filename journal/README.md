@@ -8,6 +8,7 @@ Each file records one design decision: the problem, every option with its number
 - [Commit protocol](commit-protocol.md)
 - [Locking reads with queued grants](locking-reads.md)
 - [The voted path](voted-path.md)
+- [Staging a commit that has voted keys](staged-voted-keys.md)
 - [Guarded updates](guarded-updates.md)
 - [Cutting a chain of appends with a floor](append-floor.md)
 - [Reads in real-time order](read-order.md)
@@ -112,6 +113,7 @@ Each file records one design decision: the problem, every option with its number
 - [History checker](history-checker.md)
 - [When a random run counts as a known issue](known-issue-attribution.md)
 - [Model checking](model.md)
+- [The models of the staged commit](staged-commit-model.md)
 - [Scenarios and mutations](mutations.md)
 - [Prior art](prior-art.md)
 - [Promises](promises.md)
