@@ -8,11 +8,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.quorate.testkit.bench.HistoryAnalysis;
 import org.quorate.testkit.bench.MachineFault;
 import org.quorate.testkit.bench.Report;
 import org.quorate.testkit.bench.ShareResult;
-import org.quorate.testkit.history.check.CheckReport;
-import org.quorate.testkit.history.check.HistoryChecker;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -69,12 +68,13 @@ final class BenchMergeCommand implements Callable<Integer> {
         historyFiles.size());
     List<MachineFault> faults = faultTexts.stream().map(MachineFault::parse).toList();
     ShareResult merged = mergeResults();
-    HistoryChecker checker = new HistoryChecker(clockTolerance);
-    faults.forEach(fault -> checker.accept(fault.computeOutage(merged.logs())));
-    HistoryFiles.readHistories(historyFiles, checker);
-    CheckReport check = historyFiles.isEmpty() ? null : checker.checkHistory();
+    HistoryAnalysis analysis = new HistoryAnalysis(clockTolerance);
+    HistoryFiles.readHistories(historyFiles, analysis);
     return reportOption.printReport(
-        Report.createReport(merged, check, faults), spec.commandLine().getOut());
+        historyFiles.isEmpty()
+            ? Report.createReport(merged, null, faults, List.of())
+            : analysis.createReport(merged, faults),
+        spec.commandLine().getOut());
   }
 
   private ShareResult mergeResults() throws IOException {

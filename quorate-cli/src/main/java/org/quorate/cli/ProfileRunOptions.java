@@ -111,9 +111,10 @@ final class ProfileRunOptions {
             && idleDuration == null
             && cpuSlowdowns.equals(List.of(0.0))
             && !settings.guarded()
+            && !reportOption.hasTimeTable()
             && workload.getHistoryFile() == null
             && settings.profile().load().closedLoopConcurrency() == 0,
-        "--datagrams, --install-routes, --idle, --cpu-slowdown, --guarded, --history and --concurrency do not apply to profile \"%s\", whose nodes have sessions",
+        "--datagrams, --install-routes, --idle, --cpu-slowdown, --guarded, --history, --time-table and --concurrency do not apply to profile \"%s\", whose nodes have sessions",
         settings.profileName());
     SessionRun run = new SessionRun(settings);
     reportOption.printFields(run.runSessions(), output);

@@ -4,14 +4,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.check.CheckReport;
 import org.quorate.testkit.workload.LatencyHistogram;
 import org.quorate.testkit.workload.Measurements;
@@ -48,12 +51,19 @@ public final class Report {
    * @param check the history checker's findings, or null if the history is not complete
    */
   public static JsonNode createReport(ShareResult result, @Nullable CheckReport check) {
-    return createReport(result, check, List.of());
+    return createReport(result, check, List.of(), List.of());
   }
 
-  /** Returns the report of a run during which {@code faults} hit whole machines. */
+  /**
+   * Returns the report of a run during which {@code faults} hit whole machines.
+   *
+   * @param bookings those of the complete history, or none
+   */
   public static JsonNode createReport(
-      ShareResult result, @Nullable CheckReport check, List<MachineFault> faults) {
+      ShareResult result,
+      @Nullable CheckReport check,
+      List<MachineFault> faults,
+      List<Operation.Booking> bookings) {
     Report report = new Report(result);
     report.addSettings();
     report.addBookings(report.root, "booking");
@@ -75,6 +85,7 @@ public final class Report {
       longRun.addFaults(report.root, faults);
       longRun.addMinutes(report.root);
     }
+    report.addTimeTable(bookings);
     report.addPlotData();
     return report.root;
   }
@@ -184,6 +195,7 @@ public final class Report {
     costs.put("node_bytes_per_second", divide(sumTraffic("node."), nodeSeconds));
     addCounts(costs.putObject("node_counters_per_booking"), "node.", startedCount);
     addCounts(costs.putObject("client_counters_per_booking"), "client.", startedCount);
+    addCounts(costs.putObject("observer_counters_per_booking"), "observer.", startedCount);
     costs.set(
         "spread",
         result.nodes().isEmpty()
@@ -237,6 +249,14 @@ public final class Report {
     }
   }
 
+  private void addTimeTable(List<Operation.Booking> bookings) {
+    ObjectNode table = root.putObject("time_table");
+    if (!isInProgress) {
+      new BookingTimeReport(result.settings(), bookings).addFields(table, Set.of());
+      DatagramReport.addDatagrams(table.putObject("datagrams_per_booking"), result, startedCount);
+    }
+  }
+
   private void addPlotData() {
     ArrayNode timeline = root.putArray("timeline");
     measurements
@@ -270,17 +290,13 @@ public final class Report {
 
   /** Adds the nonzero counts whose names start with {@code prefix}, divided by {@code divisor}. */
   private void addCounts(ObjectNode target, String prefix, long divisor) {
-    measurements
-        .counts()
+    Maps.filterValues(measurements.selectCounts(prefix), count -> count != 0)
         .forEach(
-            (name, count) -> {
-              if (name.startsWith(prefix) && count != 0) {
-                String field = name.substring(prefix.length());
-                if (divisor == 1) {
-                  target.put(field, count);
-                } else {
-                  target.put(field, divide(count, divisor));
-                }
+            (field, count) -> {
+              if (divisor == 1) {
+                target.put(field, count);
+              } else {
+                target.put(field, divide(count, divisor));
               }
             });
   }

@@ -20,6 +20,10 @@ public final class ReportSummary {
     ReportSummary summary = new ReportSummary(report);
     summary.addSetup();
     summary.addBookings("Bookings", report);
+    JsonNode slowest = report.at("/time_table/slowest");
+    if (slowest.isObject()) {
+      summary.addLine("  slowest 1%", "%s", TimeTable.describeSlowest(slowest));
+    }
     summary.addBookings("Busy records", report.path("hot"));
     if (report.path("sale").isObject()) {
       summary.addLine("Sale", "%s", SaleReport.formatReport(report.path("sale")));
@@ -181,6 +185,10 @@ public final class ReportSummary {
           "%.1f kB per booking at the client, %.1f kB/s at each node",
           report.path("phone_bytes_per_booking").asDouble() / 1e3,
           report.path("node_bytes_per_second").asDouble() / 1e3);
+    }
+    JsonNode datagrams = report.at("/time_table/datagrams_per_booking");
+    if (datagrams.at("/nodes/total").isNumber()) {
+      addLine("Datagrams", "%s", TimeTable.describeDatagrams(datagrams));
     }
     JsonNode spread = report.path("spread");
     if (spread.isObject()) {

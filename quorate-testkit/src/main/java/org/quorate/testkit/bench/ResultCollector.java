@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.wire.StatusReply;
@@ -208,6 +209,9 @@ final class ResultCollector {
   private List<StatusReply> addNodeCounts(Measurements target, int sign) throws IOException {
     testbed.readResourceCounts().forEach((name, count) -> target.addCount(name, sign * count));
     List<StatusReply> statuses = loops.runOnFirstLoop(observer::fetchStatuses);
+    loops
+        .runOnFirstLoop(() -> CompletableFuture.completedFuture(observer.getTransportCounts()))
+        .forEach((name, count) -> target.addCount("observer." + name, sign * count));
     for (StatusReply status : statuses) {
       status
           .getCountersMap()

@@ -4,11 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.testkit.history.HistoryWriter;
 import org.quorate.testkit.history.Operation;
-import org.quorate.testkit.history.check.HistoryChecker;
 import org.quorate.testkit.workload.Share;
 
 /**
@@ -16,7 +17,7 @@ import org.quorate.testkit.workload.Share;
  */
 public final class RunHistory implements Consumer<Operation>, Closeable {
   private final @Nullable HistoryWriter writer;
-  private final @Nullable HistoryChecker checker;
+  private final @Nullable HistoryAnalysis analysis;
 
   /** Creates the history of {@code share}. Only a run's sole share can be checked by itself. */
   public RunHistory(@Nullable Path file, Share share) throws IOException {
@@ -25,7 +26,7 @@ public final class RunHistory implements Consumer<Operation>, Closeable {
     } catch (IOException exception) {
       throw new IOException("cannot write the history: " + exception, exception);
     }
-    checker = share.count() == 1 ? new HistoryChecker() : null;
+    analysis = share.count() == 1 ? new HistoryAnalysis(Duration.ZERO) : null;
   }
 
   @Override
@@ -33,8 +34,8 @@ public final class RunHistory implements Consumer<Operation>, Closeable {
     if (writer != null) {
       writer.accept(operation);
     }
-    if (checker != null) {
-      checker.accept(operation);
+    if (analysis != null) {
+      analysis.accept(operation);
     }
   }
 
@@ -47,7 +48,9 @@ public final class RunHistory implements Consumer<Operation>, Closeable {
 
   /** Checks the history, once it has ended, and returns the report of {@code result}. */
   public JsonNode createReport(ShareResult result) {
-    return Report.createReport(result, checker == null ? null : checker.checkHistory());
+    return analysis == null
+        ? Report.createReport(result, null)
+        : analysis.createReport(result, List.of());
   }
 
   @Override

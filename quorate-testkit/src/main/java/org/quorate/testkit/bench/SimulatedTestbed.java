@@ -66,6 +66,7 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
   private final Random random;
   private final int inviteNodeCount;
   private final List<SimulatedNode> nodes;
+  private final DatagramAccount datagrams = new DatagramAccount();
   private @Nullable Map<Integer, Peer> cachedRunningNodes;
   private List<Route> installedRoutes = List.of();
   private PeerSample partition = PeerSample.EMPTY;
@@ -163,6 +164,10 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
     cluster
         .getNetwork()
         .setLinkModel(enabled ? this::sampleDelayMicros : cluster.getSettings().links());
+    cluster.getNetwork().removeObserver(datagrams);
+    if (enabled) {
+      cluster.getNetwork().addObserver(datagrams);
+    }
   }
 
   @Override
@@ -173,7 +178,7 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
 
   @Override
   public Map<String, Long> readResourceCounts() {
-    return Map.of();
+    return datagrams.getCounts();
   }
 
   @Override
@@ -292,6 +297,9 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
         cluster.getNetwork().addHost("client-" + clientCount++, Identity.generate(random));
     host.setOutboundOnly(true);
     host.setPrincipal(principal);
+    datagrams.addHost(
+        host,
+        principal.isMember() ? DatagramAccount.Party.CLIENTS : DatagramAccount.Party.OBSERVERS);
     Counters counters = new Counters();
     SimulatedEndpoint endpoint = cluster.createEndpoint(host, loop, counters);
     endpoint.listen(handler);

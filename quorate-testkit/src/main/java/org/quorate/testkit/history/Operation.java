@@ -35,7 +35,8 @@ import org.quorate.protocol.Shards;
   @JsonSubTypes.Type(value = Operation.Outage.class, name = "outage"),
   @JsonSubTypes.Type(value = Operation.PartialOutage.class, name = "partial_outage"),
   @JsonSubTypes.Type(value = Operation.Audit.class, name = "audit"),
-  @JsonSubTypes.Type(value = Operation.LockCount.class, name = "lock_count")
+  @JsonSubTypes.Type(value = Operation.LockCount.class, name = "lock_count"),
+  @JsonSubTypes.Type(value = Operation.Booking.class, name = "booking")
 })
 public sealed interface Operation {
   /** The end of an interval that has not ended. */
@@ -245,6 +246,60 @@ public sealed interface Operation {
     /** Validates the fields. */
     public LockCount {
       checkArgument(count >= 0, "count is negative: %s", count);
+    }
+  }
+
+  /**
+   * The timing of one booking of a benchmark. No promise depends on it.
+   *
+   * @param measured false in the warm-up, and for a booking on an extra busy record
+   * @param lockedRecords the indexes of the records that it reads or appends to, or had planned to
+   * @param addedRecords the indexes of those that it only adds to
+   * @param attemptCount the number of attempts or of executions, whichever is higher
+   * @param retransmitted whether one of {@code awaitedNodes} answered only a retransmission
+   * @param awaitedNodes the addresses of the nodes whose replies ended its last read and its call
+   */
+  record Booking(
+      long client,
+      long scheduledMicros,
+      boolean measured,
+      End end,
+      Durations durations,
+      List<Integer> lockedRecords,
+      List<Integer> addedRecords,
+      int attemptCount,
+      boolean retransmitted,
+      boolean slowLink,
+      List<String> awaitedNodes)
+      implements Operation {
+    /** How a booking ended for its client. */
+    public enum End {
+      ANSWERED,
+      FAILED,
+      VANISHED
+    }
+
+    /** {@code readEndMs}, which is null without a read, and {@code totalMs} include the lag. */
+    public record Durations(
+        int startLagMs,
+        int routeMs,
+        int admissionMs,
+        int functionMs,
+        @Nullable Integer readEndMs,
+        int totalMs) {}
+
+    /** Validates the fields. */
+    public Booking {
+      requireNonNull(end, "end is missing");
+      requireNonNull(durations, "durations is missing");
+      lockedRecords = List.copyOf(requireNonNull(lockedRecords, "locked_records is missing"));
+      addedRecords = List.copyOf(requireNonNull(addedRecords, "added_records is missing"));
+      awaitedNodes = List.copyOf(requireNonNull(awaitedNodes, "awaited_nodes is missing"));
+    }
+
+    /** Returns the time of its result, or of its client's last message. */
+    public long computeEndMicros() {
+      return scheduledMicros + durations.totalMs() * 1_000L;
     }
   }
 

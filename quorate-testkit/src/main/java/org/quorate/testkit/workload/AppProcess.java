@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -28,6 +29,7 @@ final class AppProcess extends ForwardingNetwork implements Scheduler {
   private final List<Runnable> heldLockRequests = new ArrayList<>();
   private final Set<Long> lockRequestIds = new HashSet<>();
   private CallGrants grants = new CallGrants(-1);
+  private @Nullable BookingTimer bookingTimer;
   private boolean suspended;
   private Runnable onSuspension = () -> {};
   private Runnable onFirstLockRequest = () -> {};
@@ -75,6 +77,11 @@ final class AppProcess extends ForwardingNetwork implements Scheduler {
     onFirstLockRequest = () -> {};
   }
 
+  /** Shows the messages from now on to {@code timer}. */
+  void setTimer(BookingTimer timer) {
+    bookingTimer = timer;
+  }
+
   /**
    * Runs {@code action} just before the current call's first request for a record's lock leaves.
    */
@@ -89,6 +96,9 @@ final class AppProcess extends ForwardingNetwork implements Scheduler {
 
   /** Sees each message that arrives, during a suspension too. */
   void observeMessage(Peer sender, Message message) {
+    if (bookingTimer != null) {
+      bookingTimer.observeReply(sender, message);
+    }
     if (lockRequestIds.contains(message.getRequestId())) {
       grants.addReply(sender, message);
     }
@@ -115,6 +125,9 @@ final class AppProcess extends ForwardingNetwork implements Scheduler {
 
   @Override
   public void send(Peer peer, Message message, int expectedReplyBytes) {
+    if (bookingTimer != null) {
+      bookingTimer.observeRequest(peer, message);
+    }
     if (requestsLocks(message)) {
       if (!locksOnlyReceipt(message)) {
         Runnable action = onFirstLockRequest;

@@ -16,6 +16,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.PhaseObserver;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.protocol.transaction.commit.CommitStep;
@@ -89,7 +90,8 @@ final class Booking implements TransactionBody {
       context.pending().decrement();
       return;
     }
-    report.setClient(client.getPublicKey(), client.getLink().isSlow());
+    report.setClient(client.getId(), client.getPublicKey(), client.getLink().isSlow());
+    client.getProcess().setTimer(report.getTimer());
     if (vanishPoint == VanishPoint.AT_RANDOM_TIME) {
       context.scheduler().schedule(context.drawVanishDelayMillis(), () -> vanishNow(client));
     }
@@ -115,6 +117,7 @@ final class Booking implements TransactionBody {
   @Override
   public void execute(TransactionContext transaction) {
     requireNonNull(call).recorder().startExecution();
+    report.getTimer().countExecution();
     runFunction(transaction, plan.readSteps().iterator(), new HashMap<>());
   }
 
@@ -133,6 +136,7 @@ final class Booking implements TransactionBody {
           stepKeys,
           stepRecords -> {
             current.recorder().recordReads(stepRecords);
+            report.getTimer().recordReadEnd();
             records.putAll(stepRecords);
             runFunction(transaction, readSteps, records);
           },
@@ -159,6 +163,11 @@ final class Booking implements TransactionBody {
       report.setReads(records);
       transaction.commit(request);
     }
+  }
+
+  @Override
+  public PhaseObserver getPhaseObserver() {
+    return report.getTimer();
   }
 
   @Override

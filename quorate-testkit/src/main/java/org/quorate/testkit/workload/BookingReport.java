@@ -7,6 +7,7 @@ import java.util.Map;
 import org.quorate.api.VersionedValue;
 import org.quorate.testkit.history.CallRecorder;
 import org.quorate.testkit.history.CallResult;
+import org.quorate.testkit.history.Operation.Booking.End;
 
 /** Adds the events of one booking to the measurements. */
 final class BookingReport {
@@ -14,6 +15,8 @@ final class BookingReport {
   private final Arrival arrival;
   private final List<String> keys;
   private final boolean isCold;
+  private final BookingTimer timer;
+  private long clientId = -1;
   private ByteString clientKey = ByteString.EMPTY;
   private boolean hasSlowLink;
   private volatile Map<String, VersionedValue> reads = Map.of();
@@ -23,6 +26,11 @@ final class BookingReport {
     this.arrival = arrival;
     keys = plan.listKeys(context.workload().dataset());
     isCold = context.random().nextDouble() < context.workload().profile().clients().coldFraction();
+    timer = new BookingTimer(context.workload(), arrival, plan);
+  }
+
+  BookingTimer getTimer() {
+    return timer;
   }
 
   /** Returns whether the booking is the first of a new client. */
@@ -34,7 +42,8 @@ final class BookingReport {
     arrival.incrementCount("started");
   }
 
-  void setClient(ByteString publicKey, boolean isSlow) {
+  void setClient(long id, ByteString publicKey, boolean isSlow) {
+    clientId = id;
     clientKey = publicKey;
     hasSlowLink = isSlow;
   }
@@ -57,6 +66,7 @@ final class BookingReport {
     Workload workload = context.workload();
     int millis =
         answered ? workload.getElapsedMillis(arrival.scheduledMicros()) : LatencyHistogram.INFINITE;
+    timer.recordEnd(answered ? End.ANSWERED : End.FAILED, clientId, hasSlowLink);
     arrival.incrementCount("result." + resultName);
     arrival.addLatency("latency", millis);
     workload.outages().recordBooking(arrival, clientKey, keys, millis);
@@ -76,6 +86,7 @@ final class BookingReport {
   }
 
   void reportVanishing(VanishPoint point) {
+    timer.recordEnd(End.VANISHED, clientId, hasSlowLink);
     arrival.incrementCount("vanished");
     countFault("coordinators_vanished_" + point.name().toLowerCase(Locale.ROOT));
     arrival.onFinished().run();

@@ -24,6 +24,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.StatusReply;
@@ -39,6 +40,7 @@ public final class ClusterObserver {
   private final NodeControl nodes;
   private final Supplier<Client> clientFactory;
   private final Client client;
+  private final Counters closedClientCounts = new Counters();
 
   /** Creates an observer of {@code nodes}. */
   public ClusterObserver(Workload workload, ClientHost host, NodeControl nodes, Random random) {
@@ -147,6 +149,16 @@ public final class ClusterObserver {
     return role.getActiveOwnerCount() == owners.size() && Collections.disjoint(owners, victims);
   }
 
+  /** Returns the transport's counts of this observer's own traffic so far. */
+  public SortedMap<String, Long> getTransportCounts() {
+    SortedMap<String, Long> counts = closedClientCounts.getCounts();
+    client
+        .getTransportCounters()
+        .getCounts()
+        .forEach((name, count) -> counts.merge(name, count, Long::sum));
+    return counts;
+  }
+
   Client getClient() {
     return client;
   }
@@ -158,6 +170,7 @@ public final class ClusterObserver {
         .fetchAllRoutes()
         .thenApply(
             unused -> {
+              fresh.getTransportCounters().getCounts().forEach(closedClientCounts::add);
               fresh.close();
               return listCurrentRoutes(fresh.getSession().getRouteCache());
             });

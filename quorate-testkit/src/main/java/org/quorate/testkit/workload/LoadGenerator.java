@@ -349,6 +349,10 @@ public final class LoadGenerator {
     BiConsumer<String, Long> addCount =
         (name, count) -> measurements.addCount("client." + name, sign * count);
     pool.getCounts().forEach(addCount);
+    serviceClient
+        .getTransportCounters()
+        .getCounts()
+        .forEach((name, count) -> measurements.addCount("observer." + name, sign * count));
     if (publicPool != null) {
       publicPool.getCounts().forEach(addCount);
     }

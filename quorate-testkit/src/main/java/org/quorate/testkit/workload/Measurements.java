@@ -28,6 +28,15 @@ public record Measurements(
     return counts.getOrDefault(name, 0L);
   }
 
+  /** Returns the counts whose names start with {@code prefix}, by the rest of their names. */
+  public SortedMap<String, Long> selectCounts(String prefix) {
+    SortedMap<String, Long> selected = new TreeMap<>();
+    counts
+        .subMap(prefix, prefix + Character.MAX_VALUE)
+        .forEach((name, count) -> selected.put(name.substring(prefix.length()), count));
+    return selected;
+  }
+
   /** Returns the histogram {@code name}, which is created on first use. */
   public LatencyHistogram getHistogram(String name) {
     return latencies.computeIfAbsent(name, unused -> new LatencyHistogram());

@@ -18,6 +18,7 @@ import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.Transaction;
+import org.quorate.protocol.transaction.PhaseObserver;
 import org.quorate.testkit.history.CallRecorder;
 import org.quorate.testkit.history.CallResult;
 
@@ -60,11 +61,11 @@ final class PublicBooking {
       context.pending().decrement();
       return;
     }
-    report.setClient(device.getPublicKey(), device.hasSlowLink());
+    report.setClient(device.getId(), device.getPublicKey(), device.hasSlowLink());
     if (vanishes) {
       context.scheduler().schedule(context.drawVanishDelayMillis(), () -> vanishClient(device));
     }
-    QuorateClient client = device.startCall();
+    QuorateClient client = device.startCall(report.getTimer());
     // runTransaction(function) does the same, but the history needs the ID before the result.
     consumeResult(
         client.createTransactionIdAsync(plan.listFirstKeys(context.workload().dataset())),
@@ -82,6 +83,9 @@ final class PublicBooking {
 
   private void runFunction(Transaction transaction, Call current) {
     current.recorder().startExecution();
+    report.getTimer().countExecution();
+    // A client with default options reports no phase.
+    report.getTimer().enterPhase(PhaseObserver.Phase.LOCK);
     Map<String, VersionedValue> records = new HashMap<>();
     for (Iterator<List<String>> steps = plan.readSteps().iterator(); steps.hasNext(); ) {
       List<String> keys = steps.next();
@@ -90,6 +94,7 @@ final class PublicBooking {
       }
       Map<String, VersionedValue> stepRecords = transaction.getAll(keys);
       current.recorder().recordReads(stepRecords);
+      report.getTimer().recordReadEnd();
       records.putAll(stepRecords);
     }
     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(plan.functionMillis()));

@@ -94,13 +94,14 @@ final class PublicClient extends ClientInstrumentation {
   }
 
   /** Returns the client for a new call. */
-  QuorateClient startCall() {
+  QuorateClient startCall(BookingTimer timer) {
     getDevice()
         .loop()
         .execute(
             () -> {
               grants = new CallGrants(id);
               getDevice().process().startCall(grants);
+              getDevice().process().setTimer(timer);
             });
     return client;
   }

@@ -43,6 +43,44 @@ class BenchmarkRunTest {
   }
 
   @Test
+  void accountsForEveryBookingAndDatagramInTheTimeTable() throws IOException {
+    Profile profile = Profiles.loadProfile("standard").applyScale(0.003);
+    var settings = new BenchmarkSettings("standard", profile, false, 1, "test", 2_000, 30_000);
+    Testbed testbed = new SimulatedTestbed(settings, Invite.DEFAULT_GENESIS, true);
+    HistoryAnalysis analysis = new HistoryAnalysis(Duration.ZERO);
+    List<Operation> history = new ArrayList<>();
+
+    JsonNode report =
+        analysis.createReport(
+            new BenchmarkRun(
+                    settings, ShareOptions.WHOLE_RUN, testbed, analysis.andThen(history::add))
+                .runPhases(OptionalLong.empty()),
+            List.of());
+
+    JsonNode table = report.path("time_table");
+    assertThat(table.at("/booking_phases/booking/p99_ms")).isEqualTo(report.get("booking_p99_ms"));
+    // journal/time-breakdown.md has 880 ms from another sampler.
+    assertThat(table.at("/booking_phases/booking/limit_p50_ms").asInt()).isCloseTo(880, within(15));
+    assertThat(Iterables.filter(history, Operation.Booking.class))
+        .filteredOn(Operation.Booking::measured)
+        .hasSize(report.path("booking_count").asInt())
+        .anyMatch(booking -> booking.end() == Operation.Booking.End.VANISHED)
+        .allMatch(booking -> booking.lockedRecords().size() >= 2);
+    double replyCount =
+        report.at("/observer_counters_per_booking/datagrams_received").asDouble() / 0.98;
+    assertThat(replyCount).isGreaterThan(5);
+    assertThat(table.at("/datagrams_per_booking/nodes/total").asDouble())
+        .isCloseTo(
+            report.at("/node_counters_per_booking/datagrams_sent").asDouble() - replyCount,
+            within(3.0));
+    assertThat(table.at("/datagrams_per_booking/nodes/by_type").fieldNames())
+        .toIterable()
+        .contains("votes")
+        .doesNotContain("status_reply");
+    assertThat(TimeTable.formatMarkdown(report)).contains("| **A booking** | 0.8", "| `votes` |");
+  }
+
+  @Test
   void injectsEveryFaultOfTheHarshProfile() throws IOException {
     JsonNode report = runProfile("harsh", 0.003, false, 15);
 

@@ -82,7 +82,8 @@ class MachineFaultTest {
             List.of());
 
     JsonNode report =
-        Report.createReport(result, null, List.of(MachineFault.parse("partition:0:70:80")));
+        Report.createReport(
+            result, null, List.of(MachineFault.parse("partition:0:70:80")), List.of());
 
     assertThat(report.at("/outside_faults/result_count").asInt()).isEqualTo(60);
     assertThat(report.at("/outside_faults/committed_fraction").asDouble()).isEqualTo(1);

@@ -71,6 +71,19 @@ class HistoryFileTest {
         new Operation.PartialOutage(1, 2, List.of(5L), List.of(new ClientRange(3, 4))));
     recorder.recordAudit(0, createRecord("a", 2, "x"));
     recorder.recordOperation(new Operation.LockCount(0));
+    recorder.recordOperation(
+        new Operation.Booking(
+            7,
+            1,
+            true,
+            Operation.Booking.End.VANISHED,
+            new Operation.Booking.Durations(1, 2, 3, 4, null, 5),
+            List.of(8),
+            List.of(9),
+            1,
+            false,
+            true,
+            List.of("192.0.2.1:7000")));
     Path file = directory.resolve("history.jsonl");
     try (HistoryWriter writer = new HistoryWriter(file)) {
       operations.forEach(writer);

@@ -112,7 +112,7 @@ final class HistoryIndex {
       initialReads.addAll(initial.reads());
     } else if (operation instanceof Operation.ConservedSum sum) {
       conservedSums.putEntry(sum.keyPrefix(), sum);
-    } else {
+    } else if (!(operation instanceof Operation.Booking)) {
       lockCounts.add(((Operation.LockCount) operation).count());
     }
   }

@@ -87,6 +87,9 @@ public abstract class SimulatedEndpoint implements Network {
       ToLongFunction<SimulatedHost> delaySampler,
       Consumer<SimulatedEndpoint> onArrival) {
     chargeCpuTime(CpuCosts.DATAGRAM_MICROS);
+    for (MessageObserver observer : network.getObservers()) {
+      observer.observePacket(host, destination);
+    }
     SimulatedHost recipient = network.findHost(destination);
     if (recipient == null || !process.isAlive()) {
       return;
