@@ -47,6 +47,7 @@ Each file records one design decision: the problem, every option with its number
 - [Handoff and restart](handoff.md)
 - [Restored nodes](restart.md)
 - [Recovery: revival, leaving and mass departure](recovery.md)
+- [The cases of a revival and of a conflict](revival-rules.md)
 - [A revived shard settles before it opens](revival-settlement.md)
 - [Repair that costs what changed](repair-cost.md)
 - [Faults that take a quarter of an aged network](regional-faults.md)
