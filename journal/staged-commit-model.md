@@ -28,7 +28,7 @@ All of these were found by reading it against the rest of the code. TLC then pro
 |---|---|---|---|
 | An owner that takes itself for the learner renounces | Round 1 has named another owner, which misses `STAGED`. It abandons what the learner of round 2 has announced. | The renunciation names the learner | `AnyOwnerRenounces` |
 | The learner counts unless it has promised | The next attempt's receipt deletes the register with that promise, and late copies arrive. | It also has no stored outcome | `LearnerCountsAfterReceipt` |
-| A member's receipt with another writer means `ABANDON` | The member forges its own receipt after its delegate has the proof. The credit is applied, and the debit abandoned. | The receipt is like a record, and keeps its break register | `OtherWriterIsBroken`, `ReceiptDeletesRegister` |
+| A member's receipt with another writer means `ABANDON` | The member forges its own receipt after its delegate has the proof. The credit is applied, and the debit abandoned. | Nobody breaks that lock, and the recovery delivers the receipt | `OtherWriterIsBroken`, `ReceiptIsNotDelivered` |
 | The record's version is evidence | A floor raises the version of an absent key. | Reports and promises use the stored version | `ReportShowsFloor`, `PromiseShowsFloor` |
 | One owner that lacks the lock's origin means a revival | An owner of the previous epoch answers, and a healthy commit expires. | An owner whose route may precede the origin does not answer | None |
 | The filter of timestamps sees only `COMMIT` | A member stages a timestamp of 2^61, which the learner installs. | It sees `STAGED` too | None |
@@ -46,7 +46,9 @@ All of these were found by reading it against the rest of the code. TLC then pro
 - **No `STAGED` that matters outlives the second watermark,** because the lock on its receipt holds that watermark back until the outcome (`WatermarkPassesStaged`).
   A slow recovery can then take a rival's version for the write, but Paxos rejects its proposal. A break register may not end earlier, even after `ABANDON` (`DeleteAfterAbandon`).
 - **Two attempts of one ID** have separate registers, and the receipt's lock orders them as before. A second delegate is the rival on the member's receipt.
-  A member that forges that receipt at one owner can leave it without a quorum, which harms only its own ID.
+  Treating that receipt like a record is also sound, but only if writing it keeps its break register (`VersionDeletesRegister`).
+- **A forged `STAGED` need not cost a break register.** A quorum with no granted lock, no register and no later version shows that the attempt never had its
+  read lock. The mark of the grant has to survive merges (`MergeDropsGrant`).
 - **A fork and a paused counter** break the guarantees; see [the three traces](../model/README.md#limits-of-a-staged-commit). A fork looks like a resumption after a power cut,
   where the recovery has to break the lock, so no rule can tell them apart.
 
@@ -58,5 +60,6 @@ All of these were found by reading it against the rest of the code. TLC then pro
 
 ## Not modelled
 
+A write installs the next version. One that skips versions is sound only if the version that ends its lock also counts as prepared, because a member may forge one in between.
 Lock origins are abstracted to "fork" and "revived". Terms, splits, relays' addresses, timeouts, the limits on break registers and all progress are absent. Phase 1 of either register is one step.
 [Voted keys](staged-voted-keys.md) have their own entry.

@@ -6,7 +6,7 @@ A staged commit ends one round trip after the reads, but only if every key is re
 to two ledgers of 8 KiB and credits a busy account. Owners skip the read locks of those keys, so they are voted in round 2.
 Two appends also rule out backups, so the booking needs at least two round trips after its reads.
 
-Nothing in this file has been measured. The rules are checked by [StagedVotes](../model/StagedVotes.tla) and
+Neither of the two locks below has been built or measured. The rules are checked by [StagedVotes](../model/StagedVotes.tla) and
 [CreditLocks](../model/CreditLocks.tla), or argued where it says so.
 
 ## Result
