@@ -106,6 +106,7 @@ public final class NodeStateMachine implements MessageHandler {
             new OutcomeOriginNetwork(
                 new FingerprintFilter(addresses, settings.idScope()), this::getReplicas),
             environment.random(),
+            environment.idRandom(),
             environment.counters(),
             environment.load());
     Requester requester = new Requester(forwarding, settings.self());

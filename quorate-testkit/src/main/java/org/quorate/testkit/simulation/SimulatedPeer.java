@@ -111,7 +111,11 @@ public abstract sealed class SimulatedPeer permits SimulatedNode, SimulatedClien
     long originMillis = random.nextBoolean() ? 0 : random.nextLong(MAX_MONOTONIC_ORIGIN_MILLIS);
     process = new SimulatedProcess(cluster.getQueue(), host::getWallClockMillis, originMillis);
     SimulatedEndpoint endpoint = cluster.createEndpoint(host, process, counters);
-    T handler = factory.apply(new Environment(process, endpoint, random, counters));
+    Random idRandom = new Random(random.nextLong());
+    T handler =
+        factory.apply(
+            new Environment(
+                process, endpoint, random, idRandom, counters, new LoadMonitor(process)));
     endpoint.listen(handler);
     return handler;
   }

@@ -31,18 +31,18 @@ class FailedResolverScenarioTest extends Scenario {
   void recoversAbortWithoutWaitingForItsFailedResolver() {
     LinkModel links = LinkModel.createUniform(Duration.ofMillis(240), Duration.ofMillis(300));
     startCluster(3, createSettings().withLinks(links));
-    SimulatedClient client = addClient();
-    startTransaction(
-        client, transaction -> transaction.read(List.of(KEY), records -> {}, () -> {}));
-    runSeconds(1);
-    client.crash();
-    Envelope abort =
-        awaitMessage(
-            Messages.FROM_NODE
-                .and(Messages.LOCK_REQUEST)
-                .and(envelope -> envelope.sender() != envelope.recipient()));
+    Envelope abort = startAbortOfOrphan();
+    // A node is its own learner once an earlier abort has measured its round trip to itself.
+    for (int index = 0;
+        index < 20 && !(isSentByLearner(abort) && hasOtherFirstRank(abort));
+        index++) {
+      runSeconds(10);
+      abort = startAbortOfOrphan();
+    }
+    assertThat(abort)
+        .matches(FailedResolverScenarioTest::isSentByLearner)
+        .matches(this::hasOtherFirstRank);
     LockRequest request = abort.message().getLockRequest();
-    assertThat(request.getLearner()).isEqualTo(abort.sender().getPeer().encode());
     findNode(abort.sender()).crash();
     List<Envelope> recoveries =
         watchMessages(Messages.REGISTER_REQUEST.and(Messages.BALLOT_ZERO.negate()));
@@ -79,6 +79,33 @@ class FailedResolverScenarioTest extends Scenario {
         .as("with a recovery delay of %s ms", request.getRecoveryDelayMillis())
         .isNotEmpty();
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
+  }
+
+  /** Returns the first lock request that a node sends to abort the ID of a crashed client. */
+  private Envelope startAbortOfOrphan() {
+    SimulatedClient client = addClient();
+    startTransaction(
+        client, transaction -> transaction.read(List.of(KEY), records -> {}, () -> {}));
+    runSeconds(1);
+    client.crash();
+    return awaitMessage(
+        Messages.FROM_NODE
+            .and(Messages.LOCK_REQUEST)
+            .and(envelope -> envelope.sender() != envelope.recipient()));
+  }
+
+  private static boolean isSentByLearner(Envelope request) {
+    return request
+        .message()
+        .getLockRequest()
+        .getLearner()
+        .equals(request.sender().getPeer().encode());
+  }
+
+  /** Returns whether the owner that starts the recovery first, by its rank, is not the sender. */
+  private boolean hasOtherFirstRank(Envelope request) {
+    int ownerIndex = getRoute().getOwnersList().indexOf(request.sender().getPeer().encode());
+    return ((request.message().getLockRequest().getAttemptId() >>> 8) + ownerIndex) % 3 != 0;
   }
 
   private void verifySettlement(long seed) {

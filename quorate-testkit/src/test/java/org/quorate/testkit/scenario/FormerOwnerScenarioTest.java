@@ -85,9 +85,11 @@ class FormerOwnerScenarioTest extends Scenario {
     Write imported = new Write.Put(new byte[] {'8'}, HIGH_VERSION);
     assertCommitted(startCommit(TransactionRequest.newBuilder().write(KEY, imported).build()));
     runSeconds(1);
-    dropMessages(envelope -> envelope.message().hasOutcomeAnnouncement());
+    // The owners would also learn the outcome by counting each other's accepts.
+    dropMessages(Messages.TO_NODE.and(Messages.OUTCOME.or(Messages.REGISTER_REPLY)));
     Call call = startCommit(createBlindPut("9"));
     assertCommitted(call);
+    awaitLocks(KEY, 1, nodeA, nodeB);
     nodeA.crash();
     nodeB.crash();
     call.client().crash();

@@ -215,6 +215,7 @@ class OverloadScenarioTest extends Scenario {
     TransactionBody body =
         hasRead ? createReadAndCommit(KEY, APPEND) : transaction -> transaction.commit(APPEND);
     startSustainedOverload();
+    runLoadUntilMeanLimitsAreZero();
     List<Envelope> notices = watchMessages(sent -> sent.message().hasDelegationNotice());
 
     Call first = startTransaction(member, body);
@@ -386,6 +387,23 @@ class OverloadScenarioTest extends Scenario {
   private void startSustainedOverload() {
     setQueueDelay(cluster.getNodes(), LONG_DELAY);
     runLoad(5_000);
+  }
+
+  /** A call waits instead of being refused while any owner's mean limit could admit it. */
+  private void runLoadUntilMeanLimitsAreZero() {
+    List<Envelope> replies =
+        watchMessages(
+            sent ->
+                sent.message().getAdmissionReply().hasLimit()
+                    && sent.message().getAdmissionReply().getLimit().getMeanMaxRank() == 0);
+    for (int second = 0; countSenders(replies) < cluster.getNodes().size(); second++) {
+      assertThat(second).as("seconds until every mean limit is 0").isLessThan(30);
+      runLoad(1_000);
+    }
+  }
+
+  private static long countSenders(List<Envelope> messages) {
+    return messages.stream().map(Envelope::sender).distinct().count();
   }
 
   private List<Call> runLoad(int durationMillis) {

@@ -223,6 +223,11 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
     SimulatedClient client = addClient();
     cluster.isolatePeers(List.of(nodeB, nodeC));
     client.startSnapshot(List.of(KEY));
+    // Only a route request reports the epoch, and the client draws its recipients at random.
+    awaitMessage(
+        matchKind(Message.BodyCase.ROUTE_REQUEST)
+            .and(matchSenders(client))
+            .and(matchRecipients(nodeA)));
     nodeA.start();
 
     assertSuspendedForSeconds(imageEpoch, 20);

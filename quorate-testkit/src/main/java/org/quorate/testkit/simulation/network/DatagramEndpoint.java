@@ -2,6 +2,7 @@ package org.quorate.testkit.simulation.network;
 
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
@@ -87,11 +88,12 @@ public final class DatagramEndpoint extends SimulatedEndpoint {
       sendPacket(
           source,
           remote.address(),
-          recipient -> {
+          List.of(),
+          (recipient, random) -> {
             if (packetBytes > Math.min(host.getPathMtuBytes(), recipient.getPathMtuBytes())) {
               return LinkModel.LOST;
             }
-            long delayMicros = network.sampleDelayMicros(host, recipient);
+            long delayMicros = network.sampleDelayMicros(host, recipient, random);
             return delayMicros == LinkModel.LOST ? LinkModel.LOST : queueMicros + delayMicros;
           },
           endpoint -> ((DatagramEndpoint) endpoint).receiveDatagram(host, source, datagram));

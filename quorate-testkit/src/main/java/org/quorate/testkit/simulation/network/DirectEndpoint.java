@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.wire.Message;
@@ -75,10 +76,12 @@ public final class DirectEndpoint extends SimulatedEndpoint {
     sendPacket(
         source,
         peer.address(),
-        recipient ->
+        bundle.messages,
+        (recipient, random) ->
             bundle.byteCount <= DATAGRAM_PAYLOAD_BYTES
-                ? network.sampleDelayMicros(host, recipient)
-                : sampleTransferMicros(recipient, bundle.byteCount / DATAGRAM_PAYLOAD_BYTES + 1),
+                ? network.sampleDelayMicros(host, recipient, random)
+                : sampleTransferMicros(
+                    recipient, bundle.byteCount / DATAGRAM_PAYLOAD_BYTES + 1, random),
         endpoint -> deliverBundle(endpoint, peer.publicKey(), sender, bundle));
   }
 
@@ -93,11 +96,11 @@ public final class DirectEndpoint extends SimulatedEndpoint {
   }
 
   /** A transfer takes a round trip for each doubling of its window, then its slowest chunk. */
-  private long sampleTransferMicros(SimulatedHost recipient, int chunkCount) {
+  private long sampleTransferMicros(SimulatedHost recipient, int chunkCount, Random random) {
     long fastestMicros = Long.MAX_VALUE;
     long slowestMicros = 0;
     for (int chunk = Math.min(chunkCount, MAX_SAMPLED_CHUNK_COUNT); chunk > 0; chunk--) {
-      long chunkMicros = sampleChunkMicros(recipient);
+      long chunkMicros = sampleChunkMicros(recipient, random);
       if (chunkMicros == LinkModel.LOST) {
         return LinkModel.LOST;
       }
@@ -110,9 +113,9 @@ public final class DirectEndpoint extends SimulatedEndpoint {
   }
 
   /** Each loss of a chunk costs a round trip. */
-  private long sampleChunkMicros(SimulatedHost recipient) {
+  private long sampleChunkMicros(SimulatedHost recipient, Random random) {
     for (int lossCount = 0; lossCount < MAX_TRANSMISSION_COUNT; lossCount++) {
-      long delayMicros = network.sampleDelayMicros(host, recipient);
+      long delayMicros = network.sampleDelayMicros(host, recipient, random);
       if (delayMicros != LinkModel.LOST) {
         return delayMicros * (1 + 2L * lossCount);
       }

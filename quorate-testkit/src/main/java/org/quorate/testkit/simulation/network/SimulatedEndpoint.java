@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
@@ -80,11 +82,16 @@ public abstract class SimulatedEndpoint implements Network {
 
   abstract void transmitFromFreshPort(Peer peer, Message message);
 
-  /** Sends a packet whose delay, or {@link LinkModel#LOST}, {@code delaySampler} draws per copy. */
+  /**
+   * Sends a packet whose delay, or {@link LinkModel#LOST}, {@code delaySampler} draws per copy.
+   *
+   * @param messages the packet's content, or an empty list if it is encrypted
+   */
   final void sendPacket(
       InetSocketAddress source,
       InetSocketAddress destination,
-      ToLongFunction<SimulatedHost> delaySampler,
+      List<Message> messages,
+      ToLongBiFunction<SimulatedHost, Random> delaySampler,
       Consumer<SimulatedEndpoint> onArrival) {
     chargeCpuTime(CpuCosts.DATAGRAM_MICROS);
     for (MessageObserver observer : network.getObservers()) {
@@ -97,8 +104,9 @@ public abstract class SimulatedEndpoint implements Network {
     if (source.equals(host.getAddress())) {
       host.recordOutboundDatagram(recipient);
     }
-    for (int copy = network.sampleCopyCount(); copy > 0; copy--) {
-      long delayMicros = delaySampler.applyAsLong(recipient);
+    Random random = network.getPacketRandomness().createRandom(host, recipient, messages);
+    for (int copy = network.sampleCopyCount(random); copy > 0; copy--) {
+      long delayMicros = delaySampler.applyAsLong(recipient, random);
       if (delayMicros != LinkModel.LOST) {
         network.scheduleArrival(
             host, source, recipient, process.getBusyMicros() + delayMicros, onArrival);

@@ -22,7 +22,8 @@ public final class SimulatedNetwork {
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
   private final EventQueue queue;
-  private final Random random;
+  private final Random portRandom;
+  private final PacketRandomness packetRandomness;
 
   /**
    * Indexed by IP address plus port, minus the first ones; null for an address that was given up.
@@ -40,7 +41,8 @@ public final class SimulatedNetwork {
   /** Creates a network with no hosts. */
   public SimulatedNetwork(EventQueue queue, Random random, LinkModel linkModel) {
     this.queue = queue;
-    this.random = random;
+    this.portRandom = random;
+    this.packetRandomness = new PacketRandomness(random.nextLong());
     this.linkModel = linkModel;
   }
 
@@ -137,7 +139,11 @@ public final class SimulatedNetwork {
     rules.remove(rule);
   }
 
-  long sampleDelayMicros(SimulatedHost sender, SimulatedHost recipient) {
+  PacketRandomness getPacketRandomness() {
+    return packetRandomness;
+  }
+
+  long sampleDelayMicros(SimulatedHost sender, SimulatedHost recipient, Random random) {
     long delayMicros = linkModel.sampleDelayMicros(sender, recipient, random);
     for (int index = 0; index < impairments.size() && delayMicros != LinkModel.LOST; index++) {
       long extraMicros = impairments.get(index).sampleDelayMicros(sender, recipient, random);
@@ -146,14 +152,14 @@ public final class SimulatedNetwork {
     return delayMicros;
   }
 
-  int sampleCopyCount() {
+  int sampleCopyCount(Random random) {
     return duplicationProbability > 0 && random.nextDouble() < duplicationProbability ? 2 : 1;
   }
 
   InetSocketAddress allocateFreshPort(SimulatedHost host) {
     return new InetSocketAddress(
         host.getAddress().getAddress(),
-        FIRST_EPHEMERAL_PORT + random.nextInt(FIRST_EPHEMERAL_PORT));
+        FIRST_EPHEMERAL_PORT + portRandom.nextInt(FIRST_EPHEMERAL_PORT));
   }
 
   /** Passes the recipient's endpoint to {@code onArrival} after the delay, if it is reachable. */

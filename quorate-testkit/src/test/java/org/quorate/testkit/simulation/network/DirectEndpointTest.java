@@ -42,9 +42,13 @@ class DirectEndpointTest {
       endpoint.listen((sender, message) -> arrivalMillis.add(queue.getMillis()));
     }
 
-    void sendAndWait(Peer recipient, Message... messages) {
+    void startSend(Peer recipient, Message... messages) {
       endpoint.process.execute(
           () -> List.of(messages).forEach(message -> endpoint.send(recipient, message)));
+    }
+
+    void sendAndWait(Peer recipient, Message... messages) {
+      startSend(recipient, messages);
       queue.runFor(Duration.ofSeconds(1));
     }
   }
@@ -70,6 +74,34 @@ class DirectEndpointTest {
     }
 
     assertThat(second.arrivalMillis).hasSizeBetween(20, 80);
+  }
+
+  @Test
+  void addedMessagesChangeNoDelayOrLossOfAnotherTypeOrLink() {
+    List<Long> expectedMillis = new DirectEndpointTest().sendSeries(/* addsMessages= */ false);
+
+    assertThat(sendSeries(/* addsMessages= */ true)).isEqualTo(expectedMillis);
+    assertThat(expectedMillis).hasSizeBetween(25, 45);
+    assertThat(expectedMillis.stream().map(millis -> millis % 1_000).distinct())
+        .hasSizeGreaterThan(20);
+  }
+
+  /** Returns the arrival times of 50 messages from the first peer to the second. */
+  private List<Long> sendSeries(boolean addsMessages) {
+    network.setLinkModel(
+        LinkModel.createUniform(Duration.ZERO, Duration.ofMillis(900)).withLoss(0.3));
+    network.addRule(MessageRule.Action.DROP, envelope -> envelope.message().hasRepair());
+    Message repair = Message.newBuilder().setRepair(Repair.getDefaultInstance()).build();
+    TestPeer third = new TestPeer("third");
+    for (int index = 0; index < 50; index++) {
+      if (addsMessages) {
+        first.startSend(second.peer, repair);
+        first.startSend(third.peer, SMALL_MESSAGE);
+        second.startSend(first.peer, SMALL_MESSAGE);
+      }
+      first.sendAndWait(second.peer, SMALL_MESSAGE);
+    }
+    return second.arrivalMillis;
   }
 
   @Test
