@@ -212,6 +212,7 @@
             <version>3.11.0</version>
             <configuration>
               <java>
+                <includes>src/*/java/**/*.java,dev/*.java</includes>
                 <googleJavaFormat>
                   <version>1.28.0</version>
                   <reorderImports>true</reorderImports>

@@ -9,25 +9,38 @@ import hashlib
 import json
 import os
 import re
+import shutil
 import subprocess
 import sys
 from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 # A JVM that runs for seconds gains nothing from the optimizing compiler.
 JVM_OPTIONS = ["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmn256m"]
 JAVAC = ["javac", *(f"-J{option}" for option in JVM_OPTIONS), "-proc:none", "-encoding", "UTF-8"]
-JUNIT_LAUNCHER = ["org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner"]
 MAVEN = ["mvn", "--batch-mode", "--quiet", "-Dquick"]
 SOURCE_DIRECTORIES = {
     "classes": ["src/main/java", "target/generated-sources/protobuf"],
     "test-classes": ["src/test/java"],
 }
+SERVER_SOURCE = "dev/TestServer.java"
 
 
 class BuildError(Exception):
     """A build command that has failed."""
+
+
+@dataclass(frozen=True)
+class TestClass:
+    """A class below a module's src/test/java. config/simulated-tests.txt defines is_simulated."""
+
+    module: Path
+    source: Path
+    name: str
+    is_simulated: bool
 
 
 def run_command(command: list[str], directory: Path) -> None:
@@ -51,13 +64,23 @@ class IncrementalBuild:
         default_section = (root / "pom.xml").read_text().partition("</modules>")[0]
         self.modules = [root / name for name in re.findall("<module>(.+)</", default_section)]
 
-    def find_test_class(self, simple_name: str) -> tuple[Path, str]:
-        """Returns the source file and the qualified name of a test class."""
-        matches = [
-            (path, str(path.relative_to(module / "src/test/java"))[:-5].replace("/", "."))
-            for module in self.modules
-            for path in module.glob(f"src/test/java/**/{simple_name}.java")
-        ]
+    @cached_property
+    def test_classes(self) -> list[TestClass]:
+        """Every class below src/test/java, helpers included."""
+        lines = (self.root / "config/simulated-tests.txt").read_text().splitlines()
+        patterns = [line for line in lines if not line.startswith("#")]
+        classes = []
+        for module in self.modules:
+            directory = module / "src/test/java"
+            simulated = {path for pattern in patterns for path in directory.glob(pattern)}
+            for path in sorted(directory.rglob("*.java")):
+                name = ".".join(path.relative_to(directory).with_suffix("").parts)
+                classes.append(TestClass(module, path, name, path in simulated))
+        return classes
+
+    def find_test_class(self, simple_name: str) -> TestClass:
+        """Returns the only test class with simple_name."""
+        matches = [entry for entry in self.test_classes if entry.source.stem == simple_name]
         if len(matches) != 1:
             raise BuildError(f"{len(matches)} test classes are named {simple_name}, expected 1")
         return matches[0]
@@ -66,21 +89,28 @@ class IncrementalBuild:
         """Returns the module that contains a file."""
         return next(module for module in self.modules if source.is_relative_to(module))
 
-    def get_class_path(self, module: Path) -> str:
+    def get_class_path(self, module: Path, snapshot_directory: Path | None = None) -> str:
         """Returns the class path of a module's tests."""
-        entries = [self.output_directory / name for name in SOURCE_DIRECTORIES]
+        class_root = snapshot_directory or self.output_directory
+        entries = [class_root / name for name in SOURCE_DIRECTORIES]
         entries += [other / "src/main/resources" for other in self.modules]
         entries += [module / "src/test/resources", *self._list_libraries([module])]
-        entries += [self.output_directory / "junit-platform-console-standalone.jar"]
         return os.pathsep.join(map(str, entries))
 
-    def compile_changes(self) -> None:
-        """Brings the classes up to date, or raises BuildError."""
+    def compile_changes(self, snapshot_directory: Path | None = None) -> None:
+        """Brings the classes up to date, or raises BuildError.
+
+        snapshot_directory gets a copy of them, which later builds do not change.
+        """
         self.output_directory.mkdir(exist_ok=True)
         with (self.output_directory / "lock").open("w") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             self._run_maven_if_needed()
             self._compile_stale_classes()
+            for name in SOURCE_DIRECTORIES if snapshot_directory else []:
+                # A build deletes a stale class before it writes the new one, so links suffice.
+                source, copy = self.output_directory / name, snapshot_directory / name
+                shutil.copytree(source, copy, copy_function=os.link)
 
     def _list_libraries(self, modules: list[Path]) -> list[str]:
         text = os.pathsep.join((module / "target/libraries").read_text() for module in modules)
@@ -102,19 +132,12 @@ class IncrementalBuild:
             + ["-DexcludeGroupIds=org.quorate"],
             self.root,
         )
-        libraries = (self.output_directory / "libraries").read_text()
-        version = re.findall(r"junit-platform-engine-([\d.]+)\.jar", libraries)[0]
-        run_command(
-            [*MAVEN, "-N", "dependency:copy", "-DoutputDirectory=target", "-Dmdep.stripVersion"]
-            + [f"-Dartifact=org.junit.platform:junit-platform-console-standalone:{version}"],
-            self.root,
-        )
         for stamp in stamps:
             stamp.write_text(input_hash)
 
     def _list_sources(self) -> dict[str, Path]:
         """Maps names such as classes/org/quorate/api/Invite to their source files."""
-        return {
+        return {"test-classes/TestServer": self.root / SERVER_SOURCE} | {
             f"{output_name}/{path.relative_to(module / directory).with_suffix('')}": path
             for output_name, directories in SOURCE_DIRECTORIES.items()
             for module in self.modules

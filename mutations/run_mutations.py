@@ -2,27 +2,24 @@
 """Checks that each mutation in this directory's TOML files makes its named test fail."""
 
 import argparse
-import os
 import re
-import shutil
 import subprocess
 import sys
-import tempfile
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
+from collections import defaultdict
+from concurrent.futures import Future, as_completed
 from dataclasses import dataclass
-from itertools import groupby
+from functools import cache
 from pathlib import Path
-from xml.etree import ElementTree
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "dev"))
-from incremental_build import JAVAC, JUNIT_LAUNCHER, JVM_OPTIONS, ROOT
-from incremental_build import BuildError, IncrementalBuild, run_command
+from incremental_build import ROOT, BuildError, IncrementalBuild, TestClass
+from test_queue import CORE_COUNT, Mutant, TestQueue, report_results
+from test_server import ServerError, Test, TestResult
 
-TEST_TIMEOUT_SECONDS = 900
 MAX_FAILURE_LENGTH = 240
-# These tests run in simulated time and fill their cores. The others may have timeouts in real time.
-SIMULATED_CLASS_PATTERN = r".*ScenarioTest|Random.*Test"
+# Tests that are not simulated have timeouts in real time, so few of them run at once.
+MAX_PROCESS_JOB_COUNT = 5
 # JUnit's @Timeout and Future.get throw this, which a starved processor can cause too.
 TIMEOUT_TYPE = "java.util.concurrent.TimeoutException"
 
@@ -41,13 +38,6 @@ class Mutation:
     test: str
     source: str
     edits: list[list[str]]
-
-
-def copy_tree(directory: Path) -> Path:
-    """Copies the sources to directory, where no concurrent build or edit changes them."""
-    return shutil.copytree(
-        ROOT, directory, ignore=shutil.ignore_patterns(".git", "target", "build", "node_modules")
-    )
 
 
 def select_changed(mutations: list[Mutation], revision: str) -> list[Mutation]:
@@ -69,54 +59,6 @@ def select_changed(mutations: list[Mutation], revision: str) -> list[Mutation]:
     ]
 
 
-def run_tests(build: IncrementalBuild, tests: list[str], output_directory: Path) -> list[str]:
-    """Runs tests of one class with the classes in output_directory first, and returns the failures.
-
-    Raises CheckError if the tests do not run, or if every failure is a timeout in real time.
-    """
-    source, class_name = build.find_test_class(tests[0].partition("#")[0])
-    module = build.find_module(source)
-    process = subprocess.run(
-        [
-            *(["nice"] if re.fullmatch(SIMULATED_CLASS_PATTERN, source.stem) else []),
-            "java",
-            *JVM_OPTIONS,
-            "-cp",
-            f"{output_directory}{os.pathsep}{build.get_class_path(module)}",
-        ]
-        + [*JUNIT_LAUNCHER, "--include-engine=junit-jupiter"]
-        + [f"--select-class={class_name}", f"--reports-dir={output_directory}"]
-        + [f"--include-methodname=.*[.]{test}" for test in tests],
-        cwd=module,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-        errors="replace",
-        timeout=TEST_TIMEOUT_SECONDS,
-    )
-    report_path = output_directory / "TEST-junit-jupiter.xml"
-    if not report_path.exists():
-        raise CheckError(
-            f"{source.stem} exited with {process.returncode} and no report:\n{process.stdout[-2000:]}"
-        )
-    report = ElementTree.parse(report_path)
-    executed = {re.sub(r"\(.*", "", case.attrib["name"]) for case in report.iter("testcase")}
-    missing = [test for test in tests if test.partition("#")[2] not in executed]
-    if missing:
-        raise CheckError(f"no such test: {', '.join(missing)}")
-    failures = [
-        (case.attrib["name"], failure)
-        for case in report.iter("testcase")
-        for failure in (*case.iter("failure"), *case.iter("error"))
-    ]
-    if failures and all(failure.attrib["type"] == TIMEOUT_TYPE for _, failure in failures):
-        raise CheckError(f"{source.stem}#{failures[0][0]} timed out, which shows nothing")
-    return [
-        " ".join(f"{name}: {failure.get('message', failure.attrib['type'])}".split())
-        for name, failure in failures
-    ]
-
-
 def apply_edits(text: str, edits: list[list[str]]) -> str:
     """Replaces each search text, which must occur once. Line breaks and indentation are ignored."""
     for search, replacement in edits:
@@ -128,78 +70,87 @@ def apply_edits(text: str, edits: list[list[str]]) -> str:
     return text
 
 
-def find_source(directory: Path, mutation: Mutation) -> Path:
-    """Returns the production file that a mutation edits."""
-    sources = list(directory.glob(f"quorate-*/src/main/java/**/{mutation.source}"))
+@cache
+def list_sources() -> list[str]:
+    """Returns the paths of the production files."""
+    return [str(path) for path in ROOT.glob("quorate-*/src/main/java/**/*.java")]
+
+
+def create_mutant(build: IncrementalBuild, mutation: Mutation) -> Mutant:
+    """Applies a mutation to the text of its source, or raises CheckError or BuildError."""
+    suffix = "/" + mutation.source.lstrip("/")
+    sources = [Path(path) for path in list_sources() if path.endswith(suffix)]
     if len(sources) != 1:
         raise CheckError(f"{len(sources)} files match {mutation.source}, expected 1")
-    return sources[0]
+    class_name, _, method_name = mutation.test.partition("#")
+    test = Test(build.find_test_class(class_name), method_name)
+    if f" {method_name}(" not in test.test_class.source.read_text():
+        raise CheckError(f"no such test: {mutation.test}")
+    return Mutant(sources[0], apply_edits(sources[0].read_text(), mutation.edits), test)
 
 
-def check_applicability(mutations: list[Mutation]) -> None:
+def create_mutants(build: IncrementalBuild, mutations: list[Mutation]) -> list[Mutant]:
     """Raises CheckError with every mutation whose edits or test no longer match the sources."""
-    errors = []
-    build = IncrementalBuild(ROOT)
+    mutants, errors = [], []
     for mutation in mutations:
-        class_name, _, method_name = mutation.test.partition("#")
         try:
-            apply_edits(find_source(ROOT, mutation).read_text(), mutation.edits)
-            if f" {method_name}(" not in build.find_test_class(class_name)[0].read_text():
-                raise CheckError(f"no such test: {mutation.test}")
+            mutants.append(create_mutant(build, mutation))
         except (BuildError, CheckError) as error:
             errors.append(f"{mutation.area}.toml: {mutation.description}\n        {error}")
     if errors:
         raise CheckError("\n".join(errors))
     print(f"{len(mutations)} mutations apply", flush=True)
+    return mutants
 
 
-def kill_mutation(build: IncrementalBuild, mutation: Mutation) -> str:
-    """Compiles the mutated file, and returns the first failure of its test."""
-    source = find_source(build.root, mutation)
-    class_path = build.get_class_path(build.find_module(source))
-    with tempfile.TemporaryDirectory(prefix="quorate-mutant-") as directory:
-        mutated = Path(directory) / source.name
-        mutated.write_text(apply_edits(source.read_text(), mutation.edits))
-        run_command([*JAVAC, "-cp", class_path, "-d", ".", mutated.name], mutated.parent)
-        failures = run_tests(build, [mutation.test], mutated.parent)
-    if not failures:
+def describe_kill(mutation: Mutation, result: TestResult) -> str:
+    """Returns the failure that kills a mutant, or raises CheckError."""
+    if not result.failures:
         raise CheckError(f"survived {mutation.test}")
-    return failures[0]
+    for case_name, trace in result.failures:
+        if not trace.startswith(TIMEOUT_TYPE):
+            message = trace.partition("\n\tat ")[0].split(": ", 1)[-1]
+            return " ".join(f"{case_name}: {message}".split())[:MAX_FAILURE_LENGTH]
+    raise CheckError(f"{mutation.test} timed out, which shows nothing")
 
 
-def check_mutation(build: IncrementalBuild, mutation: Mutation) -> str | None:
+def report_mutation(mutation: Mutation, future: Future[TestResult]) -> str | None:
     """Prints the result of one mutation, and returns that text unless its test failed."""
     label = f"{mutation.rule}: {mutation.description}"
     try:
-        failure = kill_mutation(build, mutation)
-        print(f"killed  {label}\n        {failure[:MAX_FAILURE_LENGTH]}", flush=True)
+        result = future.result()
+        failure = describe_kill(mutation, result)
+        print(f"killed  {label} ({result.seconds:.1f} s)\n        {failure}", flush=True)
         return None
-    except (BuildError, CheckError, subprocess.TimeoutExpired) as error:
-        reason = "the test hangs" if isinstance(error, subprocess.TimeoutExpired) else error
-        text = f"FAILED  {label} ({mutation.area}.toml)\n        {reason}"
+    except (CheckError, ServerError) as error:
+        text = f"FAILED  {label} ({mutation.area}.toml)\n        {error}"
         print(text, flush=True)
         return text
 
 
-def check_mutations(mutations: list[Mutation], job_count: int, uses_copy: bool) -> None:
-    """Raises CheckError unless every test passes on the tree and fails on its mutation."""
-    with tempfile.TemporaryDirectory(prefix="quorate-mutations-") as directory:
-        build = IncrementalBuild(copy_tree(Path(directory) / "tree") if uses_copy else ROOT)
-        build.compile_changes()
-        tests = sorted({mutation.test for mutation in mutations})
-        with ThreadPoolExecutor(job_count) as executor:
-            results = executor.map(
-                lambda group: run_tests(build, group, Path(tempfile.mkdtemp(dir=directory))),
-                [list(group) for _, group in groupby(tests, lambda test: test.partition("#")[0])],
-            )
-            failures = [failure for result in results for failure in result]
-            if failures:
-                lines = "\n".join(failure[:MAX_FAILURE_LENGTH] for failure in failures)
-                raise CheckError(f"{len(failures)} tests fail with no mutation:\n{lines}")
-            errors = list(
-                filter(None, executor.map(lambda entry: check_mutation(build, entry), mutations))
-            )
+def select_unmutated_tests(mutants: list[Mutant], whole_classes: list[TestClass]) -> list[Test]:
+    """Returns whole_classes and the other tests of mutants, with one Test for each class."""
+    method_names: dict[TestClass, set[str]] = defaultdict(set)
+    for mutant in mutants:
+        method_names[mutant.test.test_class].add(mutant.test.method_pattern)
+    method_names.update({test_class: set() for test_class in whole_classes})
+    return [Test(entry, "|".join(sorted(names))) for entry, names in method_names.items()]
+
+
+def check_mutations(
+    queue: TestQueue, mutations: list[Mutation], mutants: list[Mutant], tests: list[Test]
+) -> None:
+    """Raises CheckError unless tests pass on the tree, and each mutant fails its test."""
+    test_futures = queue.submit_tests(tests)
+    mutations_by_future = dict(zip(queue.submit_mutants(mutants), mutations))
+    failed_tests = report_results(test_futures)
+    errors = [
+        error
+        for future in as_completed(mutations_by_future)
+        if (error := report_mutation(mutations_by_future[future], future))
+    ]
     summary = f"{len(mutations) - len(errors)} of {len(mutations)} mutations killed"
+    errors += [f"FAILED  with no mutation: {test}" for test in failed_tests]
     if errors:
         raise CheckError("\n".join([*errors, summary]))
     print(summary)
@@ -210,11 +161,21 @@ def main() -> None:
     parser.add_argument(
         "names", nargs="*", help="areas or rules, such as restart or R7 (default: all)"
     )
-    parser.add_argument("--jobs", type=int, default=2, help="parallel mutations (default: 2)")
+    parser.add_argument(
+        "--jobs",
+        type=int,
+        default=CORE_COUNT,
+        help="parallel simulated tests (default: one for each core)",
+    )
+    parser.add_argument(
+        "--all-simulated",
+        action="store_true",
+        help="also run the simulated tests that no selected mutation names",
+    )
     parser.add_argument(
         "--changed",
         metavar="REVISION",
-        help="only the mutations that the changes since REVISION touch, on the incremental build",
+        help="only the mutations that the changes since REVISION touch",
     )
     parser.add_argument("--apply-only", action="store_true", help="match the edits; do not compile")
     parser.add_argument("--list", action="store_true", help="print each mutation and its test")
@@ -236,10 +197,18 @@ def main() -> None:
             for mutation in mutations:
                 print(f"{mutation.area}\t{mutation.rule}\t{mutation.description}\t{mutation.test}")
             return
-        check_applicability(mutations)
-        if not arguments.apply_only:
-            check_mutations(mutations, arguments.jobs, uses_copy=not arguments.changed)
-    except (BuildError, CheckError, subprocess.TimeoutExpired) as error:
+        build = IncrementalBuild(ROOT)
+        mutants = create_mutants(build, mutations)
+        if arguments.apply_only:
+            return
+        simulated_classes = [entry for entry in build.test_classes if entry.is_simulated]
+        tests = select_unmutated_tests(
+            mutants, simulated_classes if arguments.all_simulated else []
+        )
+        process_job_count = min((arguments.jobs + 1) // 2, MAX_PROCESS_JOB_COUNT)
+        with TestQueue(build, arguments.jobs, process_job_count) as queue:
+            check_mutations(queue, mutations, mutants, tests)
+    except (BuildError, CheckError, ServerError) as error:
         sys.exit(str(error))
 
 

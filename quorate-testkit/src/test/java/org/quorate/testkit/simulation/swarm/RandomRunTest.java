@@ -37,7 +37,7 @@ class RandomRunTest {
         SeedSummary.runSeeds(
             1,
             LAST_SEED,
-            /* threadCount= */ 2,
+            Runtime.getRuntime().availableProcessors(),
             result -> {
               if (result.hasUnexplainedFailure()) {
                 failures.put(result.seed(), String.valueOf(result.failure()));

@@ -1,0 +1,169 @@
+"""Runs tests and mutants in parallel, on a snapshot of the incremental build."""
+
+import os
+import tempfile
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from incremental_build import JVM_OPTIONS, IncrementalBuild, TestClass
+from test_server import ServerError, Test, TestResult, TestServer
+
+CORE_COUNT = len(os.sched_getaffinity(0))
+SIMULATOR_MODULE = "quorate-testkit"
+YOUNG_MEBIBYTES_PER_JOB = 256
+# Frames below a test method say nothing about its failure.
+FRAMEWORK_FRAMES = ("\tat org.junit.", "\tat java.base/", "\tat TestServer.")
+
+
+@dataclass(frozen=True)
+class Mutant:
+    """Another text for a production file, and the test to run on it."""
+
+    source: Path
+    text: str
+    test: Test
+
+
+class TestQueue:
+    """Two queues, one for simulated tests and one for the others.
+
+    Simulated tests share a JVM of low priority, so its code is compiled once. Their mutants share a
+    second one, with a class loader each. Every other test gets its own JVM at normal priority.
+    """
+
+    def __init__(
+        self,
+        build: IncrementalBuild,
+        simulated_job_count: int,
+        process_job_count: int,
+        java_options: Sequence[str] = (),
+    ) -> None:
+        self._build = build
+        self._java_options = java_options
+        # With the default code cache, the classes of the mutants would end up interpreted.
+        self._shared_options = ["-XX:+UseParallelGC", "-XX:ReservedCodeCacheSize=1g"]
+        self._shared_options += [f"-XX:MaxNewSize={YOUNG_MEBIBYTES_PER_JOB * simulated_job_count}m"]
+        self._executors = {
+            True: ThreadPoolExecutor(simulated_job_count),
+            False: ThreadPoolExecutor(process_job_count),
+        }
+        self._slow_tests: set[Test] = set()
+        build.output_directory.mkdir(exist_ok=True)
+        with ExitStack() as resources:
+            self._directory = Path(
+                resources.enter_context(tempfile.TemporaryDirectory(dir=build.output_directory))
+            )
+            build.compile_changes(self._directory)
+            self._test_server = resources.enter_context(self._start_shared_server([]))
+            # A mutant's classes are used for seconds, too briefly for the optimizing compiler.
+            self._mutant_server = resources.enter_context(
+                self._start_shared_server(["-XX:TieredStopAtLevel=1"])
+            )
+            self._resources = resources.pop_all()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for executor in self._executors.values():
+            executor.shutdown(wait=False, cancel_futures=True)
+        self._resources.close()
+
+    def submit_tests(self, tests: list[Test]) -> dict[Future[TestResult], Test]:
+        """Queues tests, slow ones first. Each method of a simulated class is a job of its own."""
+        jobs = [job for test in tests for job in self._split_test(test)]
+        return {
+            self._get_executor(job).submit(self._run_test, job): job
+            for job in sorted(jobs, key=lambda job: job not in self._slow_tests)
+        }
+
+    def submit_mutants(self, mutants: list[Mutant]) -> list[Future[TestResult]]:
+        """Queues mutants, those of slow tests first, and returns their futures in the given order."""
+        entries = sorted(
+            enumerate(mutants), key=lambda entry: entry[1].test not in self._slow_tests
+        )
+        futures = {
+            index: self._get_executor(mutant.test).submit(self._run_mutant, mutant)
+            for index, mutant in entries
+        }
+        return [futures[index] for index in range(len(mutants))]
+
+    def _get_executor(self, test: Test) -> ThreadPoolExecutor:
+        return self._executors[test.test_class.is_simulated]
+
+    def _get_class_path(self, module: Path) -> str:
+        return self._build.get_class_path(module, self._directory)
+
+    def _start_shared_server(self, options: list[str]) -> TestServer:
+        module = self._build.root / SIMULATOR_MODULE
+        command = ["nice", "java", *self._shared_options, *options, *self._java_options]
+        return TestServer(command, self._get_class_path(module), module)
+
+    def _split_test(self, test: Test) -> list[Test]:
+        if not test.test_class.is_simulated:
+            return [test]
+        is_slow_by_method = self._test_server.list_methods(test)
+        self._slow_tests |= {method for method, is_slow in is_slow_by_method.items() if is_slow}
+        return list(is_slow_by_method)
+
+    def _run_test(self, test: Test) -> TestResult:
+        if test.test_class.is_simulated:
+            return self._test_server.run_test(test)
+        return self._run_in_new_jvm(test, [])
+
+    def _run_mutant(self, mutant: Mutant) -> TestResult:
+        directory = Path(tempfile.mkdtemp(dir=self._directory))
+        source = directory / mutant.source.name
+        source.write_text(mutant.text)
+        class_path = self._get_class_path(self._build.find_module(mutant.source))
+        options = ["-proc:none", "-encoding", "UTF-8", "-cp", class_path, "-d", str(directory)]
+        self._mutant_server.compile_sources([*options, str(source)])
+        if mutant.test.test_class.is_simulated:
+            return self._mutant_server.run_test(mutant.test, directory)
+        return self._run_in_new_jvm(mutant.test, [str(directory)])
+
+    def _run_in_new_jvm(self, test: Test, first_entries: list[str]) -> TestResult:
+        module = test.test_class.module
+        class_path = os.pathsep.join([*first_entries, self._get_class_path(module)])
+        with TestServer(["java", *JVM_OPTIONS, *self._java_options], class_path, module) as server:
+            return server.run_test(test)
+
+
+def report_results(tests_by_future: dict[Future[TestResult], Test]) -> list[Test]:
+    """Prints each failure and each class's totals as they arrive, and returns the failed tests."""
+    failed_tests = []
+    results: dict[TestClass, list[TestResult]] = defaultdict(list)
+    job_counts = Counter(test.test_class for test in tests_by_future.values())
+    for future in as_completed(tests_by_future):
+        test = tests_by_future[future]
+        try:
+            result = future.result()
+        except ServerError as error:
+            result = TestResult(0, [(str(test), str(error))], 0, "")
+        print(result.output, end="")
+        for case_name, trace in result.failures:
+            lines = [line for line in trace.splitlines() if not line.startswith(FRAMEWORK_FRAMES)]
+            print(f"failure in {test.test_class.source.stem}#{case_name}", *lines, sep="\n")
+        if result.failures:
+            failed_tests.append(test)
+        results[test.test_class].append(result)
+        if len(results[test.test_class]) == job_counts[test.test_class]:
+            print_totals(test.test_class, results[test.test_class])
+    return failed_tests
+
+
+def print_totals(test_class: TestClass, results: list[TestResult]) -> None:
+    """Prints one line for the jobs of a class."""
+    failure_count = sum(len(result.failures) for result in results)
+    seconds = [result.seconds for result in results]
+    print(
+        f"{'FAILED' if failure_count else 'passed'} {test_class.source.stem}:",
+        f"Tests run: {sum(result.case_count for result in results)}, Failures: {failure_count},",
+        f"{sum(seconds):.1f} s, longest job {max(seconds):.1f} s",
+        flush=True,
+    )
