@@ -43,6 +43,8 @@ Each file records one design decision: the problem, every option with its number
 ## Owners, restarts and recovery
 
 - [Failure detection, choice of owners, and the number of shards](owners.md)
+- [Fault tolerance under `leave` and disk limits](fault-tolerance.md)
+- [Zones and volunteers](zones.md)
 - [Several cores](several-cores.md)
 - [Handoff and restart](handoff.md)
 - [Restored nodes](restart.md)

@@ -119,3 +119,43 @@ export type TransactionResult =
 
 /** What became of a transaction ID. Only "unknown" can change. */
 export type Outcome = "committed" | "aborted" | "unknown" | "expired";
+
+/** The JSON of `GET /v1/status`. The OpenAPI document describes its further fields. */
+export interface NetworkStatus {
+  readonly available: boolean;
+  readonly at_target: boolean;
+  /** How many more machines may fail before a shard loses its quorum. */
+  readonly fault_tolerance: number;
+  /** The zones whose loss would cost a shard its quorum. */
+  readonly critical_zones: readonly string[];
+  /** Whether the loss of all volunteers would cost a shard its quorum. */
+  readonly depends_on_volunteers: boolean;
+  readonly shards_without_quorum: readonly string[];
+  readonly shards: readonly ShardStatus[];
+  readonly nodes: readonly NodeStatus[];
+}
+
+export interface ShardStatus {
+  /** The prefix in binary digits; empty while there is one shard. */
+  readonly shard: string;
+  readonly epoch: number;
+  readonly owners: readonly { readonly id: string; readonly address: string }[];
+  readonly has_quorum: boolean;
+  readonly fault_tolerance: number;
+  readonly at_target: boolean;
+  readonly wait_reasons: readonly string[];
+}
+
+/** Only a reachable node has the optional fields. */
+export interface NodeStatus {
+  readonly id: string;
+  readonly address: string;
+  readonly reachable: boolean;
+  readonly warnings: readonly string[];
+  readonly eligible?: boolean;
+  /** Empty for a node with a full invite. */
+  readonly subject?: string;
+  /** A name, or the prefix of the node's address. */
+  readonly zone?: string;
+  readonly volunteer?: boolean;
+}

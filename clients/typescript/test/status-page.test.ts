@@ -5,16 +5,11 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
+import type { NetworkStatus as Status } from "../src/index.js";
 import { bindPageActions, launchBrowser } from "./browser.js";
 import { stopService, TestNetwork } from "./network.js";
 
 const STATUS_URL = "**/v1/status";
-
-interface Status {
-  at_target: boolean;
-  nodes: { address: string }[];
-  shards: { shard: string; epoch: number; owners: { address: string }[] }[];
-}
 
 describe("the status page with three owners and a dead invite node", { timeout: 900_000 }, () => {
   const network = new TestNetwork();
@@ -94,6 +89,25 @@ describe("the status page with three owners and a dead invite node", { timeout: 
 
     await waitForText("#peer-total", "3 / 4");
     await waitForText("#peers tr:first-child", `${deadAddress}unreachable`);
+  });
+
+  test("the critical zone and each node's zone and subject are shown as text", async () => {
+    const status = await fetchStatus();
+    assert.deepEqual([status.fault_tolerance, status.critical_zones], [1, ["127.0.0.0/16"]]);
+    await openStatus();
+    await waitForText("#fault-tolerance", "1");
+    await waitForText("#zones", "would not survive the loss of zone 127.0.0.0/16.");
+
+    const nodes = status.nodes.map((node, index) => ({
+      ...node,
+      zone: `zone-${index}`,
+      volunteer: true,
+      subject: "<b>ada</b>",
+    }));
+    await serveStatuses([{ ...status, nodes, critical_zones: ["zone-1"] }]);
+
+    await waitForText("#health", "not after the loss of zone zone-1");
+    await waitForText("#peers", "zone-1, volunteer<b>ada</b>");
   });
 
   test("the age is that of the nodes' answers, not of the gateway's", async () => {

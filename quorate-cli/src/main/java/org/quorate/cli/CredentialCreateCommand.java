@@ -42,6 +42,18 @@ final class CredentialCreateCommand extends ClientCommand {
   private boolean isNode;
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "With --node: the failure zone of its nodes, which overrides their --zone.")
+  private @Nullable String zone;
+
+  @Option(
+      names = "--volunteer",
+      description =
+          "With --node: its nodes and all other volunteers together get no majority of a shard.")
+  private boolean isVolunteer;
+
+  @Option(
       names = "--expires",
       paramLabel = "DURATION",
       description = "How long the invite is valid. Default: until it is revoked.")
@@ -54,10 +66,13 @@ final class CredentialCreateCommand extends ClientCommand {
     checkArgument(
         !isNode || permissions.isEmpty(),
         "--node takes no --allow, because that invite only runs nodes");
+    checkArgument(
+        isNode || (zone == null && !isVolunteer),
+        "--zone and --volunteer need --node, because a member owns no shard");
     CredentialIssuer issuer = new CredentialIssuer(inviteOption.getInvite());
     printInvite(
         isNode
-            ? issuer.createNodeInvite(subject, lifetime)
+            ? issuer.createNodeInvite(subject, lifetime, zone, isVolunteer)
             : issuer.createMemberInvite(
                 subject, permissions.stream().map(Permission::parse).toList(), lifetime));
     return ExitCodes.SUCCESS;

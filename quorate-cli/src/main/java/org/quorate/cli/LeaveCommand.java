@@ -45,6 +45,11 @@ final class LeaveCommand implements Callable<Integer> {
       description = "How long to wait for each node's handoffs. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
+  @Option(
+      names = "--allow-lower-fault-tolerance",
+      description = "Leave even if a shard then has fewer owners, or one zone gets its majority.")
+  private boolean allowsLowerFaultTolerance;
+
   @Spec private CommandSpec spec;
 
   @Override
@@ -84,6 +89,11 @@ final class LeaveCommand implements Callable<Integer> {
   }
 
   private NodeRetirement createRetirement(Path nodeDirectory) {
-    return new NodeRetirement(nodeDirectory, listenAddress, timeout, spec.commandLine().getErr());
+    return new NodeRetirement(
+        nodeDirectory,
+        listenAddress,
+        timeout,
+        allowsLowerFaultTolerance,
+        spec.commandLine().getErr());
   }
 }

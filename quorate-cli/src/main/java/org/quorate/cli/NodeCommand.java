@@ -88,6 +88,13 @@ final class NodeCommand implements Callable<Integer> {
           "Run N nodes on consecutive ports, to use N cores. They share the limits, and no two own the same shard. Best a power of 2. Default: 1.")
   private int nodeCount = 1;
 
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "The failure zone, such as a data center. With three or more, none gets a majority of a shard. That of the credential wins. Default: the IPv4 /16 or IPv6 /32.")
+  private @Nullable String zone;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     logOption.applyFormat();
@@ -165,6 +172,7 @@ final class NodeCommand implements Callable<Integer> {
   private NodeConfig.Builder createConfig(int index) {
     return nodeOptions
         .createConfig(index)
+        .setZone(zone)
         .setBandwidthLimitBytesPerSecond(
             bandwidthLimitBytesPerSecond == TransportOptions.UNLIMITED
                 ? TransportOptions.UNLIMITED
@@ -202,7 +210,10 @@ final class NodeCommand implements Callable<Integer> {
     return firstNode.startSibling(index, config.setInvite(firstNode.getInvite()).build());
   }
 
-  /** The process cannot restart once its first node is retired, so the siblings leave too. */
+  /**
+   * The process cannot restart once its first node is retired, so the siblings leave too, on its
+   * terms.
+   */
   private static CompletableFuture<Void> retireNodes(List<QuorateNode> nodes)
       throws InterruptedException {
     for (QuorateNode node : nodes) {

@@ -7,12 +7,16 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import org.quorate.client.OperatorCalls;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.status.LeaveCheck;
+import org.quorate.client.status.NetworkStatus;
+import org.quorate.client.status.NodeStatus;
 import org.quorate.node.ControlFile;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
@@ -27,20 +31,28 @@ final class NodeRetirement {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(8);
+
   /** How long after its start a node may still be finding its peers. */
   private static final Duration DISCOVERY_TIME = Duration.ofSeconds(5);
 
   private final Path directory;
   private final @Nullable String listenAddress;
   private final Duration timeout;
+  private final boolean allowsLowerFaultTolerance;
   private final PrintWriter errors;
   private final long deadlineNanos;
 
   NodeRetirement(
-      Path directory, @Nullable String listenAddress, Duration timeout, PrintWriter errors) {
+      Path directory,
+      @Nullable String listenAddress,
+      Duration timeout,
+      boolean allowsLowerFaultTolerance,
+      PrintWriter errors) {
     this.directory = directory;
     this.listenAddress = listenAddress;
     this.timeout = timeout;
+    this.allowsLowerFaultTolerance = allowsLowerFaultTolerance;
     this.errors = errors;
     deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
@@ -144,6 +156,8 @@ final class NodeRetirement {
   /** Returns the node that this call has started, or null if another process runs it. */
   private @Nullable QuorateNode startIfStopped() throws IOException {
     NodeConfig.Builder config = NodeConfig.newBuilder().setDataDirectory(directory);
+    ControlFile lastStart = ControlFile.readFile(directory);
+    config.setZone(lastStart == null ? null : lastStart.zone());
     if (listenAddress != null) {
       config.setListenAddress(listenAddress);
     } else {
@@ -170,13 +184,19 @@ final class NodeRetirement {
         QuorateClient.connect(invite.withBootstrapAddresses(addresses))) {
       QuorateClient client = connected.withTimeout(REQUEST_TIMEOUT);
       waitForOtherNode(client, invite.getGenesis().getEligibilityMillis());
+      if (!machineStays) {
+        waitForSubstitutes(connected.withTimeout(STATUS_TIMEOUT));
+      }
       String remaining = "unknown, because the node does not answer";
       while (!isRetired()) {
         ControlFile control = readControlFile();
         StatusReply status =
             client
                 .getOperatorCalls()
-                .requestLeave(control.getLocalPeer(), control.leaveSecret(), machineStays);
+                .requestLeave(
+                    control.getLocalPeer(),
+                    control.leaveSecret(),
+                    allowsLowerFaultTolerance && !machineStays);
         if (status != null && status.getRolesCount() > 0 && !remaining.equals(listShards(status))) {
           remaining = listShards(status);
           errors.println("Shards to hand off: " + remaining);
@@ -235,6 +255,44 @@ final class NodeRetirement {
         throw new IOException(
             "the last node of a network cannot leave, and node %s knows no other running node that may own shards (a new node may after %s ms); nothing was changed"
                 .formatted(peer, eligibilityMillis));
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * Waits for the running nodes that can take over the shards once they are eligible. Without such
+   * nodes or the operator's consent, refuses before the node is asked to leave.
+   */
+  private void waitForSubstitutes(QuorateClient client) throws IOException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    boolean hasReportedWait = false;
+    while (!isRetired()) {
+      NetworkStatus status = client.getNetworkStatus();
+      long machineId = status.getNode(readControlFile().getLocalPeer()).getMachineId();
+      Optional<String> loss = LeaveCheck.findLoss(status, machineId, NodeStatus::isEligible);
+      if (loss.isEmpty()) {
+        return;
+      }
+      if (!isPastDeadline()
+          && LeaveCheck.findLoss(status, machineId, NodeStatus::isOrBecomesEligible).isEmpty()) {
+        // A node can take seconds from the end of its delay until it is eligible.
+        stopwatch.reset().start();
+        if (!hasReportedWait) {
+          hasReportedWait = true;
+          errors.println(
+              "Waiting for a running node to become eligible, so that it can replace this one");
+        }
+      } else if (isPastDeadline()
+          || stopwatch.elapsed(TimeUnit.MILLISECONDS) > DISCOVERY_TIME.toMillis()) {
+        if (allowsLowerFaultTolerance) {
+          errors.println(
+              "Lowering the fault tolerance, because " + TextForms.escapeText(loss.get()));
+          return;
+        }
+        throw new IOException(
+            "leaving would lower the fault tolerance, because %s; nothing was changed. Start a replacement and repeat this command, or pass --allow-lower-fault-tolerance"
+                .formatted(TextForms.escapeText(loss.get())));
       }
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }

@@ -76,9 +76,10 @@ final class SurplusNodes {
 
   private static void waitUntilLeft(List<QuorateNode> nodes, Duration timeout)
       throws IOException, InterruptedException {
-    // All start to leave at once, so that none is chosen to replace another.
+    // All start to leave at once, so that none is chosen to replace another. The lower node count
+    // is the consent to fewer owners.
     for (QuorateNode node : nodes) {
-      node.leave(Duration.ZERO);
+      node.leave(Duration.ZERO, /* allowsLowerFaultTolerance= */ true);
     }
     for (QuorateNode node : nodes) {
       if (!node.leave(timeout)) {

@@ -22,12 +22,16 @@ import org.quorate.client.status.NodeStatus;
 import org.quorate.client.status.ShardStatus;
 import org.quorate.gateway.json.JsonForms;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.StatusReply;
 
 /** Formats results for a terminal. Scripts use {@link JsonForms}, which is unambiguous. */
 final class TextForms {
   private static final CharMatcher BIDIRECTIONAL_CONTROLS =
       CharMatcher.inRange((char) 0x202a, (char) 0x202e)
           .or(CharMatcher.inRange((char) 0x2066, (char) 0x2069));
+
+  /** In a larger network, only the JSON form has the nodes that need no attention. */
+  private static final int MAX_LISTED_NODE_COUNT = 64;
 
   private TextForms() {}
 
@@ -70,7 +74,7 @@ final class TextForms {
     return lines.toString();
   }
 
-  /** Returns the totals, then a line for each shard and node that needs attention. */
+  /** Returns the totals, a line for each shard that needs attention, and the nodes. */
   static String formatStatus(NetworkStatus status) {
     StringJoiner lines = new StringJoiner("\n");
     lines.add(status.isAvailable() ? "available" : "unavailable");
@@ -82,6 +86,7 @@ final class TextForms {
                 status.shards().size() + status.unroutedShards().size(),
                 status.shards().stream().filter(ShardStatus::isAtTarget).count(),
                 status.findShardsWithoutQuorum().size()));
+    formatTolerance(status).forEach(lines::add);
     for (long shard : status.unroutedShards()) {
       lines.add("shard " + formatShard(shard) + ": no quorum; no node gave its route");
     }
@@ -101,8 +106,19 @@ final class TextForms {
     formatConflicts(status).forEach(lines::add);
     for (NodeStatus node : status.nodes()) {
       String prefix = "node " + node.peer() + ": ";
-      if (!node.isReachable()) {
+      StatusReply reply = node.reply();
+      if (reply == null) {
         lines.add(prefix + "no answer");
+      } else if (status.nodes().size() <= MAX_LISTED_NODE_COUNT) {
+        lines.add(
+            prefix
+                + escapeText(
+                    "zone "
+                        + node.getZone()
+                        + (node.isVolunteer() ? ", volunteer" : "")
+                        + (reply.getSubject().isEmpty()
+                            ? ", full invite"
+                            : ", subject " + reply.getSubject())));
       }
       node.getWarnings().forEach(warning -> lines.add(prefix + escapeText(warning)));
     }
@@ -110,6 +126,35 @@ final class TextForms {
       lines.add("invite address " + escapeText(address) + ": no answer");
     }
     return lines.toString();
+  }
+
+  private static List<String> formatTolerance(NetworkStatus status) {
+    List<String> lines = new ArrayList<>();
+    if (status.shards().stream().noneMatch(ShardStatus::hasQuorum)) {
+      return lines;
+    }
+    int tolerance = status.getFaultTolerance();
+    if (tolerance > 0) {
+      lines.add(
+          "fault tolerance: any "
+              + tolerance
+              + (tolerance == 1 ? " machine" : " machines")
+              + " may fail");
+    } else if (status.shards().stream().anyMatch(shard -> shard.route().owners().size() == 1)) {
+      lines.add(
+          "fault tolerance: none; a shard has one owner, so the loss of one disk loses records");
+    } else {
+      lines.add("fault tolerance: none; a shard has no owner to spare");
+    }
+    List<String> zones = status.findCriticalZones();
+    lines.add(
+        zones.isEmpty()
+            ? "zones: would survive the loss of any one"
+            : "zones: would not survive the loss of " + escapeText(String.join(", or of ", zones)));
+    if (status.dependsOnVolunteers()) {
+      lines.add("volunteers: would not survive their loss");
+    }
+    return lines;
   }
 
   /** Returns the lines that describe each conflicting branch and the remedy, or none. */

@@ -73,6 +73,7 @@ final class OverloadedNode implements Closeable {
                   new NodeSettings(
                       self,
                       /* machineId= */ 0,
+                      /* zone= */ "",
                       IdScope.fromInvite(invite),
                       invite.getGenesis(),
                       List::of,

@@ -50,11 +50,13 @@ import org.quorate.testkit.cluster.ClusterLayout;
 @Tag("slow")
 @Execution(ExecutionMode.CONCURRENT)
 class RecoveryCommandsTest extends EmbeddedNetwork {
+  private static final String CONSENT = "--allow-lower-fault-tolerance";
+
   @Test
   void retiresRunningAndStoppedNodesButNotTheLast() throws Exception {
     startNetwork(3);
 
-    CommandResult running = runCommand(ExitCodes.SUCCESS, "leave", getDirectoryOption(1));
+    CommandResult running = runCommand(ExitCodes.SUCCESS, "leave", getDirectoryOption(1), CONSENT);
     assertThat(running.errors()).contains("Shards to hand off: (root)");
     nodes.get(1).getRetirement().get(10, TimeUnit.SECONDS);
     nodes.get(1).close();
@@ -82,7 +84,7 @@ class RecoveryCommandsTest extends EmbeddedNetwork {
     }
     nodes.forEach(QuorateNode::resume);
 
-    runCommand(ExitCodes.SUCCESS, "leave", getDirectoryOption(1));
+    runCommand(ExitCodes.SUCCESS, "leave", getDirectoryOption(1), CONSENT);
 
     verifyRecords();
   }
@@ -125,7 +127,7 @@ class RecoveryCommandsTest extends EmbeddedNetwork {
                   .requestLeave(
                       Peer.decode(nodes.get(0).getStatus().getNode().getPeer()),
                       otherSecret,
-                      /* machineStays= */ false))
+                      /* allowsLowerFaultTolerance= */ false))
           .isNull();
     }
 
@@ -138,7 +140,8 @@ class RecoveryCommandsTest extends EmbeddedNetwork {
     nodes.subList(2, 5).forEach(QuorateNode::close);
 
     assertThat(
-            runCommand(ExitCodes.ERROR, "leave", getDirectoryOption(0), "--timeout=15s").errors())
+            runCommand(ExitCodes.ERROR, "leave", getDirectoryOption(0), "--timeout=15s", CONSENT)
+                .errors())
         .contains("Remaining shards: (root)", "Nothing was lost");
 
     assertThat(root.resolve("network/node-0/retired")).doesNotExist();

@@ -79,13 +79,17 @@ class SiblingNodeTest {
     firstNode.drain(Duration.ZERO);
     NodeRetirement retirement =
         new NodeRetirement(
-            root.resolve("first/sibling-1"), null, TIMEOUT, new PrintWriter(Writer.nullWriter()));
+            root.resolve("first/sibling-1"),
+            null,
+            TIMEOUT,
+            /* allowsLowerFaultTolerance= */ true,
+            new PrintWriter(Writer.nullWriter()));
 
     assertThatThrownBy(() -> retirement.retireNode(/* machineStays= */ true))
         .isInstanceOf(IOException.class);
     assertThat(sibling.leave(TIMEOUT)).isFalse();
 
-    firstNode.leave(Duration.ZERO);
+    firstNode.leave(Duration.ZERO, /* allowsLowerFaultTolerance= */ true);
     assertThat(sibling.leave(Duration.ofMinutes(4))).isTrue();
   }
 

@@ -155,7 +155,12 @@ class SiblingProcessTest {
     writeValues();
     startOtherMachine();
 
-    new NodeRetirement(directory, null, Duration.ofMinutes(4), new PrintWriter(Writer.nullWriter()))
+    new NodeRetirement(
+            directory,
+            null,
+            Duration.ofMinutes(4),
+            /* allowsLowerFaultTolerance= */ false,
+            new PrintWriter(Writer.nullWriter()))
         .retireNode(/* machineStays= */ false);
 
     assertThat(process.waitFor()).isZero();

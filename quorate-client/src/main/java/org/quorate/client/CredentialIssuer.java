@@ -11,6 +11,7 @@ import org.quorate.api.Invite;
 import org.quorate.api.Permission;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Credentials;
+import org.quorate.protocol.Zones;
 import org.quorate.protocol.transaction.MemberRights;
 import org.quorate.transport.Issuer;
 
@@ -57,7 +58,13 @@ public final class CredentialIssuer {
   public Invite createMemberInvite(
       String subject, List<Permission> permissions, @Nullable Duration lifetime) {
     MemberRights.checkPermissions(permissions);
-    return issueInvite(Principal.Kind.MEMBER, subject, permissions, lifetime);
+    return issueInvite(
+        Principal.Kind.MEMBER,
+        subject,
+        permissions,
+        lifetime,
+        /* zone= */ "",
+        /* isVolunteer= */ false);
   }
 
   /**
@@ -67,7 +74,26 @@ public final class CredentialIssuer {
    * @param lifetime how long the invite is valid; null for as long as it is not revoked
    */
   public Invite createNodeInvite(String subject, @Nullable Duration lifetime) {
-    return issueInvite(Principal.Kind.NODE, subject, ImmutableList.of(), lifetime);
+    return createNodeInvite(subject, lifetime, /* zone= */ null, /* isVolunteer= */ false);
+  }
+
+  /**
+   * Like the other overload, for nodes that may fail together with others.
+   *
+   * @param zone the nodes' failure zone, which overrides their own setting; null for none
+   * @param isVolunteer whether they are among the nodes that together get no majority of a shard
+   * @throws IllegalArgumentException unless {@code zone} has 1 to 64 ASCII letters, digits, '.',
+   *     '_' or '-'
+   */
+  public Invite createNodeInvite(
+      String subject, @Nullable Duration lifetime, @Nullable String zone, boolean isVolunteer) {
+    return issueInvite(
+        Principal.Kind.NODE,
+        subject,
+        ImmutableList.of(),
+        lifetime,
+        zone == null ? "" : Zones.checkName(zone),
+        isVolunteer);
   }
 
   /**
@@ -124,7 +150,9 @@ public final class CredentialIssuer {
       Principal.Kind kind,
       String subject,
       List<Permission> permissions,
-      @Nullable Duration lifetime) {
+      @Nullable Duration lifetime,
+      String zone,
+      boolean isVolunteer) {
     Credentials.checkSubject(subject);
     checkArgument(
         lifetime == null
@@ -135,7 +163,8 @@ public final class CredentialIssuer {
     long nowMillis = System.currentTimeMillis();
     long expiryMillis = lifetime == null ? Principal.NO_EXPIRY : nowMillis + lifetime.toMillis();
     return issuer.issueInvite(
-        new Principal(kind, subject, permissions, nowMillis, expiryMillis, secretNumber),
+        new Principal(
+            kind, subject, permissions, nowMillis, expiryMillis, secretNumber, zone, isVolunteer),
         generateKey());
   }
 

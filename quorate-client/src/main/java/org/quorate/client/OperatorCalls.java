@@ -73,14 +73,17 @@ public final class OperatorCalls {
    * Asks {@code node} to retire for good. Idempotent.
    *
    * @param secret the secret in the node's data directory
-   * @param machineStays whether the node is a sibling that leaves alone, and so shrinks no shard
+   * @param allowsLowerFaultTolerance whether a shard may shrink, or one zone may get its majority
    * @return the node's status; null if it does not answer or {@code secret} is wrong
    */
-  public @Nullable StatusReply requestLeave(Peer node, String secret, boolean machineStays) {
+  public @Nullable StatusReply requestLeave(
+      Peer node, String secret, boolean allowsLowerFaultTolerance) {
     Message.Builder request =
         Message.newBuilder()
             .setLeaveRequest(
-                LeaveRequest.newBuilder().setSecret(secret).setMachineStays(machineStays));
+                LeaveRequest.newBuilder()
+                    .setSecret(secret)
+                    .setAllowsLowerFaultTolerance(allowsLowerFaultTolerance));
     Message reply = callNode(node, request);
     return reply == null ? null : reply.getStatusReply();
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -23,9 +24,14 @@ import org.quorate.protocol.Peer;
  * @param advertiseAddress empty if the node learns its address
  * @param boundPeer the node's key and the address of its socket, which may be a wildcard
  * @param leaveSecret authorizes a request to leave, until the node stops
+ * @param zone the zone in the node's configuration, or null
  */
 public record ControlFile(
-    String listenAddress, String advertiseAddress, Peer boundPeer, String leaveSecret) {
+    String listenAddress,
+    String advertiseAddress,
+    Peer boundPeer,
+    String leaveSecret,
+    @Nullable String zone) {
 
   /** Returns the file in {@code dataDirectory}, or null if no node has started there. */
   public static @Nullable ControlFile readFile(Path dataDirectory) throws IOException {
@@ -39,15 +45,20 @@ public record ControlFile(
         "the file named control in %s is damaged; restart the node to rewrite it",
         dataDirectory);
     Peer peer = Peer.decode(ByteString.copyFrom(BaseEncoding.base16().decode(lines.get(2))));
-    return new ControlFile(lines.get(0), lines.get(1), peer, lines.get(3));
+    return new ControlFile(
+        lines.get(0),
+        lines.get(1),
+        peer,
+        lines.get(3),
+        Strings.emptyToNull(Iterables.get(lines, 5, "")));
   }
 
   /** Returns whether the file in {@code dataDirectory} was written in another directory. */
   public static boolean isCopied(Path dataDirectory) throws IOException {
     String text = Strings.nullToEmpty(DataDirectory.readText(dataDirectory, TextFile.CONTROL));
-    List<String> lines = Splitter.on('\n').limit(5).splitToList(text);
+    List<String> lines = Splitter.on('\n').splitToList(text);
     // The file of an earlier release has no inode number.
-    return lines.size() == 5 && !lines.get(4).equals(DataDirectory.readInode(dataDirectory));
+    return lines.size() >= 5 && !lines.get(4).equals(DataDirectory.readInode(dataDirectory));
   }
 
   /** Returns the node as a process on the same machine reaches it. */
@@ -70,7 +81,8 @@ public record ControlFile(
             advertiseAddress,
             peer,
             leaveSecret,
-            DataDirectory.readInode(directory.getPath())));
+            DataDirectory.readInode(directory.getPath()),
+            Strings.nullToEmpty(zone)));
   }
 
   @Override

@@ -19,6 +19,7 @@ import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.node.storage.SqliteEngine;
 import org.quorate.node.storage.StoreOptions;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Zones;
 import org.quorate.transport.NetworkConditions;
 import org.quorate.transport.TransportOptions;
 
@@ -40,6 +41,7 @@ public final class NodeConfig {
   final List<InetSocketAddress> advertiseAddresses;
   final IntSupplier mappedPortSource;
   final @Nullable Invite invite;
+  final @Nullable String zone;
   final StoreOptions storeOptions;
   final TransportOptions transportOptions;
   final @Nullable NetworkConditions networkConditions;
@@ -54,6 +56,7 @@ public final class NodeConfig {
     advertiseAddresses = ImmutableList.copyOf(builder.advertiseAddresses);
     mappedPortSource = builder.mappedPortSource;
     invite = builder.invite;
+    zone = builder.zone;
     storeOptions =
         new StoreOptions(
             builder.storageEngine == null ? new JdbcSqliteEngine() : builder.storageEngine,
@@ -108,6 +111,7 @@ public final class NodeConfig {
     private List<InetSocketAddress> advertiseAddresses = ImmutableList.of();
     private IntSupplier mappedPortSource = () -> 0;
     private @Nullable Invite invite;
+    private @Nullable String zone;
     private long diskLimitBytes = Long.MAX_VALUE;
     private @Nullable DiskQuota diskQuota;
     private long bulkBytesPerSecond = TransportOptions.UNLIMITED;
@@ -120,6 +124,19 @@ public final class NodeConfig {
     @CanIgnoreReturnValue
     public Builder setDataDirectory(Path directory) {
       dataDirectory = directory;
+      return this;
+    }
+
+    /**
+     * Sets the name of the node's failure zone, such as its data center. No zone gets a majority of
+     * a shard where the nodes allow that. A zone in the node's credential overrides it, and the
+     * default is the node's IPv4 /16 or IPv6 /32.
+     *
+     * @param name 1 to 64 ASCII letters, digits, '.', '_' or '-'; null for the default
+     */
+    @CanIgnoreReturnValue
+    public Builder setZone(@Nullable String name) {
+      zone = name == null ? null : Zones.checkName(name);
       return this;
     }
 

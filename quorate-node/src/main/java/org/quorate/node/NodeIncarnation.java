@@ -1,5 +1,6 @@
 package org.quorate.node;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -84,10 +85,18 @@ final class NodeIncarnation {
               + " run `quorate recover --data-directory DIR --generation N` on each, with one new random N.",
           config.dataDirectory);
     }
+    String certifiedZone = invite.getPrincipal().zone();
+    if (config.zone != null && !certifiedZone.isEmpty() && !certifiedZone.equals(config.zone)) {
+      LOGGER.warn(
+          "Ignoring zone {}, because this node's credential names zone {}",
+          config.zone,
+          certifiedZone);
+    }
     NodeSettings settings =
         new NodeSettings(
             peer,
             runtime.readMachineId(),
+            Strings.nullToEmpty(config.zone),
             IdScope.fromInvite(invite),
             invite.getGenesis(),
             new BootstrapAddresses(invite.getBootstrapAddresses()),

@@ -13,12 +13,14 @@ import org.quorate.protocol.wire.Revocation;
  *
  * @param self this node's key and advertised address
  * @param machineId 0 unless the node is a sibling; see {@link SiblingSlot}
+ * @param zone the name of the zone, unless the credential has one; empty for none
  * @param storeAuthentic false if the store was copied or restored (R7)
  * @param revocationVerifier checks the signature of a revocation
  */
 public record NodeSettings(
     Peer self,
     long machineId,
+    String zone,
     IdScope idScope,
     Genesis genesis,
     BootstrapPeers bootstrapPeers,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
 import org.quorate.node.decision.DelegationService;
 import org.quorate.node.dht.AddressPolicy;
 import org.quorate.node.dht.Dht;
@@ -47,6 +48,7 @@ import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Release;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.Zones;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.routing.RouteCache;
@@ -84,6 +86,7 @@ public final class NodeStateMachine implements MessageHandler {
   private final CredentialGate credentialGate;
   private final RevocationGossip revocationGossip;
   private final MessageDispatcher dispatcher;
+  private final String zone;
   private final long startMillis;
   private boolean isStarted;
 
@@ -130,6 +133,9 @@ public final class NodeStateMachine implements MessageHandler {
             clock,
             this::ownsPosition);
     dht.setMachineId(settings.machineId());
+    Principal principal = credentialGate.getLocalPrincipal();
+    zone = principal.zone().isEmpty() ? settings.zone() : principal.zone();
+    dht.setPlacement(Zones.createPlacement(zone, principal.isVolunteer()));
     PeerContext peer = new PeerContext(forwarding, requester, routes, dht, clock);
     replicas = new ReplicaTable(peer, store, lineage, settings.self(), settings.idScope());
     replicas.recordLostRegions(damage.lostRegions());
@@ -292,6 +298,7 @@ public final class NodeStateMachine implements MessageHandler {
             .setWireVersion(Release.WIRE_VERSION)
             .setNode(dht.getSelf())
             .setSubject(credentialGate.getLocalPrincipal().subject())
+            .setZone(zone)
             .setSecretNumber(credentialGate.getLocalPrincipal().secretNumber())
             .setLatestRevocationMillis(revocations.getLatestCutoffMillis())
             .setRoutingEntryCount(dht.countRoutingEntries())

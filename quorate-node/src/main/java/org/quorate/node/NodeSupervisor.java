@@ -146,7 +146,8 @@ final class NodeSupervisor {
         NodeConfig.formatAddress(config.listenAddress),
         String.join(",", config.formatAdvertiseAddresses(0)),
         incarnation.getBoundPeer(),
-        leaveSecret);
+        leaveSecret,
+        config.zone);
   }
 
   /** Drains the current incarnation, and each later one. Ignores a repeat with the same mode. */
@@ -159,18 +160,18 @@ final class NodeSupervisor {
   }
 
   /** Hands off every shard, and then stops the node, deletes its records and marks it retired. */
-  void startLeaving(boolean machineStays) {
+  void startLeaving(boolean allowsLowerFaultTolerance) {
     startDrain(
-        machineStays ? DrainMode.LEAVE_AS_SIBLING : DrainMode.LEAVE,
+        allowsLowerFaultTolerance ? DrainMode.LEAVE_UNCONDITIONALLY : DrainMode.LEAVE,
         () -> {
           hasLeft = true;
           requestStop();
         });
   }
 
-  /** Returns whether this node was asked to leave together with its machine. */
-  synchronized boolean isMachineLeaving() {
-    return drainModes.contains(DrainMode.LEAVE);
+  /** Returns whether this node was asked to leave at the cost of fault tolerance. */
+  synchronized boolean isLeavingUnconditionally() {
+    return drainModes.contains(DrainMode.LEAVE_UNCONDITIONALLY);
   }
 
   /** Completes once the node is retired, and is cancelled if it stops before. */
@@ -250,7 +251,7 @@ final class NodeSupervisor {
     boolean isAuthorized =
         MessageDigest.isEqual(request.getSecret().getBytes(UTF_8), leaveSecret.getBytes(UTF_8));
     if (isAuthorized) {
-      startLeaving(request.getMachineStays());
+      startLeaving(request.getAllowsLowerFaultTolerance());
     }
     return isAuthorized;
   }

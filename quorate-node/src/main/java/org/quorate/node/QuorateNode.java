@@ -409,16 +409,29 @@ public final class QuorateNode implements AutoCloseable {
   }
 
   /**
-   * Retires this node for good. Like {@link #drain}, but a configuration in which no other node can
-   * replace this one shrinks, from 7 owners to 5, 3 and 1. The last node of a network cannot leave.
-   * A sibling shrinks no configuration until the first node of its machine was asked to leave too.
+   * Retires this node for good, once other nodes have replaced it without lowering the fault
+   * tolerance of any shard. Until then it stays an owner and keeps trying, also after a timeout.
    * After a result of true the node has stopped and its records are deleted; its data directory is
    * marked as retired and may be deleted too, unless it has a directory {@code set-aside}.
    */
   public boolean leave(Duration timeout) throws InterruptedException {
+    return leave(timeout, /* allowsLowerFaultTolerance= */ false);
+  }
+
+  /**
+   * Like the other overload. The last node of a network cannot leave.
+   *
+   * @param allowsLowerFaultTolerance whether a shard in which no eligible node can replace this one
+   *     shrinks, from 7 owners to 5, 3 and 1, and whether one zone may get a shard's majority. A
+   *     sibling ignores it, and follows what the first node of its machine has been asked
+   */
+  public boolean leave(Duration timeout, boolean allowsLowerFaultTolerance)
+      throws InterruptedException {
     checkTimeout(timeout);
     supervisor.startLeaving(
-        /* machineStays= */ firstNode != null && !firstNode.supervisor.isMachineLeaving());
+        firstNode == null
+            ? allowsLowerFaultTolerance
+            : firstNode.supervisor.isLeavingUnconditionally());
     return awaitCompletion(supervisor.getRetirement(), timeout);
   }
 

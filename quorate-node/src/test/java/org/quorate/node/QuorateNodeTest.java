@@ -352,11 +352,13 @@ class QuorateNodeTest {
   }
 
   @Test
-  void drainWaitsForReplacementWhereasLeaveShrinksTheConfiguration() throws Exception {
+  void drainWaitsForReplacementWhereasLeaveWithConsentShrinksTheConfiguration() throws Exception {
     List<QuorateNode> others = joinNetwork("second", "third");
     assertThat(founder.drain(Duration.ofSeconds(2))).isFalse();
 
-    assertThat(founder.leave(TIMEOUT)).isTrue();
+    assertThat(founder.leave(Duration.ofSeconds(2))).isFalse();
+
+    assertThat(founder.leave(TIMEOUT, /* allowsLowerFaultTolerance= */ true)).isTrue();
     assertThat(TestFiles.readAllFiles(root.resolve("founder"))).doesNotContain("value");
     founder.close();
 

@@ -12,6 +12,8 @@ import java.util.Locale;
  * @param issuedMillis the issuer's clock, in milliseconds since 1970
  * @param expiryMillis the network time at which access ends, or {@link #NO_EXPIRY}
  * @param secretNumber how often the full invite had been replaced when it issued the credential
+ * @param zone the failure zone of a node, which overrides the node's own setting; empty for none
+ * @param isVolunteer whether this is one of the nodes that together get no majority of a shard
  */
 public record Principal(
     Kind kind,
@@ -19,7 +21,9 @@ public record Principal(
     List<Permission> permissions,
     long issuedMillis,
     long expiryMillis,
-    int secretNumber) {
+    int secretNumber,
+    String zone,
+    boolean isVolunteer) {
   /** The expiry of a credential that lasts until it is revoked. */
   public static final long NO_EXPIRY = Long.MAX_VALUE;
 
@@ -45,6 +49,17 @@ public record Principal(
   /** Copies {@code permissions}. */
   public Principal {
     permissions = ImmutableList.copyOf(permissions);
+  }
+
+  /** Creates a principal that has no zone and is no volunteer. */
+  public Principal(
+      Kind kind,
+      String subject,
+      List<Permission> permissions,
+      long issuedMillis,
+      long expiryMillis,
+      int secretNumber) {
+    this(kind, subject, permissions, issuedMillis, expiryMillis, secretNumber, "", false);
   }
 
   /** Returns a member without an expiry. */

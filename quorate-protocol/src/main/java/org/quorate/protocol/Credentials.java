@@ -54,7 +54,9 @@ public final class Credentials {
             .setKind(CredentialClaims.Kind.valueOf(principal.kind().name()))
             .setSubject(principal.subject())
             .setIssuedMillis(principal.issuedMillis())
-            .setSecretNumber(principal.secretNumber());
+            .setSecretNumber(principal.secretNumber())
+            .setZone(principal.zone())
+            .setVolunteer(principal.isVolunteer());
     if (principal.expiryMillis() != Principal.NO_EXPIRY) {
       claims.setExpiryMillis(principal.expiryMillis());
     }
@@ -87,7 +89,9 @@ public final class Credentials {
         Lists.transform(claims.getPermissionsList(), Credentials::decodePermission),
         claims.getIssuedMillis(),
         claims.getExpiryMillis() == 0 ? Principal.NO_EXPIRY : claims.getExpiryMillis(),
-        claims.getSecretNumber());
+        claims.getSecretNumber(),
+        claims.getZone().isEmpty() ? "" : Zones.checkName(claims.getZone()),
+        claims.getVolunteer());
   }
 
   /**

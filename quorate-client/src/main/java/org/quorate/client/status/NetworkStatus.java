@@ -3,10 +3,12 @@ package org.quorate.client.status;
 import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
@@ -123,6 +125,42 @@ public record NetworkStatus(
   /** Returns whether every key belongs to a shard whose target owners are all active. */
   public boolean isAtTarget() {
     return unroutedShards.isEmpty() && shards.stream().allMatch(ShardStatus::isAtTarget);
+  }
+
+  /**
+   * Returns how many more machines may fail, whichever they are, before a shard loses its quorum.
+   */
+  public int getFaultTolerance() {
+    return unroutedShards.isEmpty()
+        ? shards.stream().mapToInt(ShardStatus::getFaultTolerance).min().orElse(0)
+        : 0;
+  }
+
+  /** Returns the zones whose loss would cost a shard its quorum, sorted by name. */
+  public List<String> findCriticalZones() {
+    Set<String> zones = new TreeSet<>();
+    for (ShardStatus shard : shards) {
+      for (NodeStatus owner : shard.writableOwners()) {
+        String zone = owner.getZone();
+        if (!zones.contains(zone) && shard.dependsOnNodes(node -> node.getZone().equals(zone))) {
+          zones.add(zone);
+        }
+      }
+    }
+    return ImmutableList.copyOf(zones);
+  }
+
+  /** Returns whether the loss of all volunteers would cost a shard its quorum. */
+  public boolean dependsOnVolunteers() {
+    return shards.stream().anyMatch(shard -> shard.dependsOnNodes(NodeStatus::isVolunteer));
+  }
+
+  /**
+   * Returns the node with the key of {@code peer}; one that is not listed counts as unreachable.
+   */
+  public NodeStatus getNode(Peer peer) {
+    return Iterables.tryFind(nodes, node -> node.peer().publicKey().equals(peer.publicKey()))
+        .or(new NodeStatus(peer, null));
   }
 
   /** Returns whether {@code shard} lacks a quorum only because its owners are in a handoff. */

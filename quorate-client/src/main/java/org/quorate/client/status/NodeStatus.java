@@ -1,11 +1,15 @@
 package org.quorate.client.status;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Zones;
 import org.quorate.protocol.wire.Fence;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
@@ -30,6 +34,34 @@ public record NodeStatus(Peer peer, @Nullable StatusReply reply, @Nullable Strin
   /** Returns whether the node answered and may own shards. */
   public boolean isEligible() {
     return reply != null && reply.getNode().getEligible();
+  }
+
+  /** Returns whether the node is eligible, or waits for the end of its eligibility delay. */
+  public boolean isOrBecomesEligible() {
+    return isEligible() || (reply != null && reply.getEligibilityWaitMillis() > 0);
+  }
+
+  /** Returns a number that a node shares with its siblings, if it answered. */
+  public long getMachineId() {
+    return Machines.getMachineId(
+        reply == null ? 0 : reply.getNode().getMachineId(), peer.computePosition());
+  }
+
+  /** Returns whether the node answered, and its operator or its credential names its zone. */
+  public boolean hasNamedZone() {
+    return reply != null && !reply.getZone().isEmpty();
+  }
+
+  /**
+   * Returns the name of the node's zone if {@link #hasNamedZone}, and otherwise its address prefix.
+   */
+  public String getZone() {
+    return hasNamedZone() ? requireNonNull(reply).getZone() : Zones.formatAddressZone(peer);
+  }
+
+  /** Returns whether the node answered and has the credential of a volunteer. */
+  public boolean isVolunteer() {
+    return reply != null && reply.getNode().getPlacement().getVolunteer();
   }
 
   /** Returns the conditions that the node's operator should know about. */

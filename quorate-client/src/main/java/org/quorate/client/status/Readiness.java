@@ -1,15 +1,11 @@
 package org.quorate.client.status;
 
-import static java.util.Objects.requireNonNull;
-
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.Shards;
 
 /** Decides from a status whether a network has absorbed a set of nodes. */
 public final class Readiness {
@@ -32,16 +28,7 @@ public final class Readiness {
     if (!status.unroutedShards().isEmpty()) {
       return Optional.of(status.unroutedShards().size() + " shards have no known route");
     }
-    long machineCount =
-        status.nodes().stream()
-            .filter(NodeStatus::isEligible)
-            .map(
-                node ->
-                    Machines.getMachineId(
-                        requireNonNull(node.reply()).getNode(), node.peer().computePosition()))
-            .distinct()
-            .count();
-    long ownerCount = Math.min(Shards.OWNER_COUNT, (machineCount - 1) | 1);
+    int ownerCount = ShardMap.computeOwnerCount(status.nodes(), NodeStatus::isEligible);
     long unsettledCount =
         status.shards().stream()
             .filter(shard -> !shard.isAtTarget() || shard.activeOwnerCount() < ownerCount)

@@ -1,7 +1,9 @@
 package org.quorate.client.status;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
@@ -56,9 +59,11 @@ final class ShardMap {
       Map<ByteString, NodeStatus> reachableNodes, List<NodeStatus> unreachableNodes) {
     Map<ByteString, NodeStatus> nodes = new LinkedHashMap<>(reachableNodes);
     unreachableNodes.forEach(node -> nodes.putIfAbsent(node.peer().publicKey(), node));
+    int ownerCount = computeOwnerCount(nodes.values(), NodeStatus::isOrBecomesEligible);
     List<ShardStatus> shards = new ArrayList<>();
     for (ShardRoute route : leafRoutes) {
       List<StatusReply.Role> roles = new ArrayList<>();
+      List<NodeStatus> writableOwners = new ArrayList<>();
       for (Peer owner : route.owners()) {
         NodeStatus node =
             nodes.computeIfAbsent(owner.publicKey(), unused -> new NodeStatus(owner, null));
@@ -66,24 +71,47 @@ final class ShardMap {
           if (Branches.getRoleId(role.getConfiguration().getRoute())
               .equals(Branches.getRoleId(route.wire()))) {
             roles.add(role);
+            if (role.getPhase() == RolePhase.ROLE_ACTIVE && !role.getUnwritable()) {
+              writableOwners.add(node);
+            }
           }
         }
       }
-      shards.add(computeShardStatus(route, roles));
+      List<String> waitReasons = listWaitReasons(route, roles);
+      if (waitReasons.isEmpty() && route.owners().size() < ownerCount) {
+        waitReasons.add(
+            "it grows to " + ownerCount + " owners once the running nodes are eligible");
+      }
+      shards.add(computeShardStatus(route, roles, writableOwners, waitReasons));
     }
     return new NetworkStatus(shards, unroutedShards, new ArrayList<>(nodes.values()));
   }
 
-  private static ShardStatus computeShardStatus(ShardRoute route, List<StatusReply.Role> roles) {
+  /** Returns how many owners a shard can have among the {@code nodes} that match {@code filter}. */
+  static int computeOwnerCount(Collection<NodeStatus> nodes, Predicate<NodeStatus> filter) {
+    long machineCount = countMachines(nodes, filter);
+    long maxCount = 2 * countMachines(nodes, filter.and(node -> !node.isVolunteer())) - 1;
+    return (int) Longs.min(Shards.OWNER_COUNT, (machineCount - 1) | 1, maxCount);
+  }
+
+  private static long countMachines(Collection<NodeStatus> nodes, Predicate<NodeStatus> filter) {
+    return nodes.stream().filter(filter).map(NodeStatus::getMachineId).distinct().count();
+  }
+
+  private static ShardStatus computeShardStatus(
+      ShardRoute route,
+      List<StatusReply.Role> roles,
+      List<NodeStatus> writableOwners,
+      List<String> waitReasons) {
     int activeCount = 0;
-    int writableCount = 0;
+
     int joiningCount = 0;
     long recordCount = 0;
     long recordBytes = 0;
     for (StatusReply.Role role : roles) {
       if (role.getPhase() == RolePhase.ROLE_ACTIVE) {
         activeCount++;
-        writableCount += role.getUnwritable() ? 0 : 1;
+
         recordCount = Math.max(recordCount, role.getRecordCount());
         recordBytes = Math.max(recordBytes, role.getRecordBytes());
       } else if (role.getPhase() == RolePhase.ROLE_JOINING) {
@@ -91,13 +119,7 @@ final class ShardMap {
       }
     }
     return new ShardStatus(
-        route,
-        activeCount,
-        writableCount,
-        joiningCount,
-        listWaitReasons(route, roles),
-        recordCount,
-        recordBytes);
+        route, activeCount, writableOwners, joiningCount, waitReasons, recordCount, recordBytes);
   }
 
   private static List<String> listWaitReasons(ShardRoute route, List<StatusReply.Role> roles) {

@@ -2,6 +2,7 @@ package org.quorate.client.status;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 
@@ -9,8 +10,7 @@ import org.quorate.protocol.routing.ShardRoute;
  * The health of one shard in its latest known epoch.
  *
  * @param activeOwnerCount how many owners answered that they are active in that epoch
- * @param writableOwnerCount how many of the active owners have a disk that is neither full nor
- *     stalled
+ * @param writableOwners the active owners whose disk is neither full nor stalled
  * @param joiningOwnerCount how many owners answered that they are still copying the shard
  * @param waitReasons why the shard is not at its target, each as a clause
  * @param recordCount the highest of the active owners' estimates
@@ -19,13 +19,14 @@ import org.quorate.protocol.routing.ShardRoute;
 public record ShardStatus(
     ShardRoute route,
     int activeOwnerCount,
-    int writableOwnerCount,
+    List<NodeStatus> writableOwners,
     int joiningOwnerCount,
     List<String> waitReasons,
     long recordCount,
     long recordBytes) {
-  /** Copies the list. */
+  /** Copies the lists. */
   public ShardStatus {
+    writableOwners = ImmutableList.copyOf(writableOwners);
     waitReasons = ImmutableList.copyOf(waitReasons);
   }
 
@@ -41,7 +42,22 @@ public record ShardStatus(
    * Returns whether a majority of the owners is active and can write, so that the shard commits.
    */
   public boolean hasQuorum() {
-    return writableOwnerCount >= getQuorumSize();
+    return writableOwnerCount() >= getQuorumSize();
+  }
+
+  /** Returns the size of {@link #writableOwners}. */
+  public int writableOwnerCount() {
+    return writableOwners.size();
+  }
+
+  /** Returns how many more machines may fail before the shard loses its quorum; 0 without one. */
+  public int getFaultTolerance() {
+    return Math.max(0, writableOwnerCount() - getQuorumSize());
+  }
+
+  /** Returns whether the shard has a quorum, and would have none without the matching nodes. */
+  public boolean dependsOnNodes(Predicate<NodeStatus> isLost) {
+    return hasQuorum() && writableOwners.stream().filter(isLost).count() > getFaultTolerance();
   }
 
   /** Returns whether a majority of the owners is active, even if their disks are full. */

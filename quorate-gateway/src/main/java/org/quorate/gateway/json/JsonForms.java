@@ -198,6 +198,9 @@ public final class JsonForms {
   private static void writeStatus(JsonGenerator json, NetworkStatus status) throws IOException {
     json.writeBooleanField("available", status.isAvailable());
     json.writeBooleanField("at_target", status.isAtTarget());
+    json.writeNumberField("fault_tolerance", status.getFaultTolerance());
+    writeStrings(json, "critical_zones", status.findCriticalZones());
+    json.writeBooleanField("depends_on_volunteers", status.dependsOnVolunteers());
     json.writeNumberField("node_count", status.nodes().size());
     json.writeNumberField("reachable_node_count", status.countReachableNodes());
     json.writeNumberField("shard_count", status.shards().size());
@@ -333,6 +336,7 @@ public final class JsonForms {
     json.writeNumberField("active_owner_count", shard.activeOwnerCount());
     json.writeNumberField("joining_owner_count", shard.joiningOwnerCount());
     json.writeBooleanField("has_quorum", shard.hasQuorum());
+    json.writeNumberField("fault_tolerance", shard.getFaultTolerance());
     json.writeBooleanField("paused_for_handoff", status.isPausedForHandoff(shard));
     json.writeBooleanField("at_target", shard.isAtTarget());
     writeStrings(json, "wait_reasons", shard.waitReasons());
@@ -360,6 +364,8 @@ public final class JsonForms {
     json.writeNumberField("row_bytes", reply.getRowBytes());
     json.writeNumberField("tombstone_bytes", reply.getTombstoneBytes());
     json.writeStringField("subject", reply.getSubject());
+    json.writeStringField("zone", node.getZone());
+    json.writeBooleanField("volunteer", node.isVolunteer());
     json.writeNumberField("secret_number", reply.getSecretNumber());
     json.writeStringField("release", reply.getRelease());
     json.writeNumberField("wire_version", reply.getWireVersion());

@@ -67,6 +67,18 @@ public final class StatusMetrics {
         "Shards with a missing owner or a handoff to make.",
         shards.stream().filter(shard -> !shard.isAtTarget()).count());
     addGauge(
+        "fault_tolerance",
+        "Further machines that may fail before a shard loses its quorum.",
+        status.getFaultTolerance());
+    addGauge(
+        "critical_zones",
+        "Zones whose loss would cost a shard its quorum.",
+        status.findCriticalZones().size());
+    addGauge(
+        "depends_on_volunteers",
+        "1 if the loss of all volunteers would cost a shard its quorum.",
+        status.dependsOnVolunteers() ? 1 : 0);
+    addGauge(
         "records",
         "Estimated records, deleted ones included.",
         shards.stream().mapToLong(ShardStatus::recordCount).sum());

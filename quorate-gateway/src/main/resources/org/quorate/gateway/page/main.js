@@ -14,6 +14,8 @@ const MAX_STATUS_AGE_MS = 8000;
 const MAX_PAUSE_MS = 10_000;
 const MAX_TOKEN_LENGTH = 1024;
 const MIN_REDUNDANT_OWNER_COUNT = 3;
+/** With fewer zones, one always has a majority. */
+const MIN_REDUNDANT_ZONE_COUNT = 3;
 
 const main = document.querySelector("main");
 const tokenForm = document.getElementById("token-form");
@@ -69,6 +71,13 @@ function describeHealth(status) {
   }
   if (status.shards.some((shard) => shard.owners.length < MIN_REDUNDANT_OWNER_COUNT)) {
     return ["warning", "Available, but not after the loss of one owner"];
+  }
+  if (status.depends_on_volunteers) {
+    return ["warning", "Available, but not without the volunteers"];
+  }
+  const zones = new Set(status.nodes.filter((node) => node.zone).map((node) => node.zone));
+  if (zones.size >= MIN_REDUNDANT_ZONE_COUNT && status.critical_zones.length > 0) {
+    return ["warning", `Available, but not after the loss of zone ${status.critical_zones[0]}`];
   }
   const warningCount = status.nodes.filter(
     (node) => node.reachable && node.warnings.length > 0,

@@ -44,9 +44,22 @@ export function renderTopology(status) {
     `${healthyCount} / ${healthyCount + status.shards_without_quorum.length}`,
   );
   setChildren("record-total", formatRecordTotal(status));
+  setChildren("fault-tolerance", status.fault_tolerance);
+  setChildren("zones", describeZones(status));
   renderShards(status);
   renderPeers(peers, status.shards);
   renderHandoffs(status.shards);
+}
+
+function describeZones(status) {
+  const losses = status.critical_zones.map((zone) => `zone ${zone}`);
+  if (status.depends_on_volunteers) {
+    losses.push("the volunteers");
+  }
+  if (losses.length > 0) {
+    return `The network would not survive the loss of ${losses.join(", or of ")}.`;
+  }
+  return status.available ? "The network would survive the loss of any one zone." : "";
 }
 
 /** Only an active owner knows how many records its shard has. */
@@ -169,6 +182,8 @@ function renderPeers(peers, shards) {
       node.id ? (ownerships.get(node.id)?.length ?? 0) : "–",
       node.lock_count ?? "–",
       formatPresence(node),
+      node.volunteer ? `${node.zone}, volunteer` : (node.zone ?? "–"),
+      node.subject || "–",
     ];
     const row = createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
     return setRowKey(node.id ?? node.address, row);

@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.NodeState;
 import org.quorate.protocol.wire.PeerInfo;
+import org.quorate.protocol.wire.Placement;
 import org.quorate.protocol.wire.StatusReply;
 
 /**
@@ -329,6 +331,11 @@ public final class Dht implements PeerDirectory {
     table.setOwnMachineId(Machines.getMachineId(getSelf()));
   }
 
+  /** Sets {@link PeerInfo#getPlacement} of this node. Called before {@link #start}. */
+  public void setPlacement(Placement placement) {
+    eligibility.setPlacement(placement);
+  }
+
   @Override
   public int countOtherMachines() {
     return table.countOtherMachines();
@@ -366,10 +373,22 @@ public final class Dht implements PeerDirectory {
   }
 
   @Override
+  public List<PeerInfo> getCandidates(long position, int closestCount) {
+    List<PeerInfo> candidates = new ArrayList<>(getClosestEligiblePeers(position, closestCount));
+    for (Entry entry : DistantCandidates.findEntries(table, position, closestCount)) {
+      candidates.add(entry.getInfoAt(environment.getMonotonicMillis()));
+    }
+    return candidates;
+  }
+
+  @Override
   public void findClosestEligiblePeers(
       long position, List<Peer> extraPeers, Consumer<List<PeerInfo>> callback) {
     Lookup lookup = createLookup(position, LOOKUP_SIZE);
-    extraPeers.forEach(peer -> lookup.addRequiredSeed(Contact.fromPeer(peer)));
+    List<Contact> required = new ArrayList<>(Lists.transform(extraPeers, Contact::fromPeer));
+    DistantCandidates.findEntries(table, position, LOOKUP_SIZE)
+        .forEach(entry -> required.add(entry.contact()));
+    required.forEach(lookup::addRequiredSeed);
     lookup.requireEligibility();
     lookup.addTableSeeds();
     lookup.setRouteTarget(routes.createTarget(position));
@@ -382,7 +401,7 @@ public final class Dht implements PeerDirectory {
           }
           callback.accept(
               mergeSelf(
-                  position, peersByDistance, extraPeers.isEmpty() ? LOOKUP_SIZE : CANDIDATE_COUNT));
+                  position, peersByDistance, required.isEmpty() ? LOOKUP_SIZE : CANDIDATE_COUNT));
         });
   }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import org.quorate.protocol.wire.NodeState;
 import org.quorate.protocol.wire.PeerInfo;
+import org.quorate.protocol.wire.Placement;
 
 /**
  * The state that this node announces. It may own shards if it is reachable, has been up long enough
@@ -31,6 +32,13 @@ final class Eligibility {
 
   NodeState getState() {
     return state;
+  }
+
+  void setPlacement(Placement placement) {
+    if (!placement.equals(Placement.getDefaultInstance())) {
+      state =
+          state.toBuilder().setInfo(state.getInfo().toBuilder().setPlacement(placement)).build();
+    }
   }
 
   void setUptimeElapsed(boolean value) {

@@ -30,10 +30,17 @@ public interface PeerDirectory extends RouteResolver {
   List<PeerInfo> getClosestEligiblePeers(long position, int maxCount);
 
   /**
+   * Like {@link #getClosestEligiblePeers}, followed by the more distant peers that a shard needs if
+   * the closest are volunteers or are in too few named zones.
+   */
+  List<PeerInfo> getCandidates(long position, int closestCount);
+
+  /**
    * Runs a lookup and passes up to {@link #LOOKUP_SIZE} eligible peers that answered it, this node
    * included if eligible, closest to {@code position} first. Always calls back, in a later task.
    *
-   * @param extraPeers are asked too, and passed if they answer and are eligible, however distant
+   * @param extraPeers are asked too, and passed if they answer and are eligible, however distant.
+   *     So are the distant peers of {@link #getCandidates}
    */
   void findClosestEligiblePeers(
       long position, List<Peer> extraPeers, Consumer<List<PeerInfo>> callback);

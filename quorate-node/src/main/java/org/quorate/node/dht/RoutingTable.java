@@ -41,6 +41,11 @@ final class RoutingTable {
       return state.getInfo().getEligible();
     }
 
+    /** Returns a number that is higher for a peer that more shards can use as an owner. */
+    int getUsefulness() {
+      return !isEligible() ? 0 : state.getInfo().getPlacement().getVolunteer() ? 1 : 2;
+    }
+
     /** Returns the peer's description, with the uptime that it has at {@code nowMillis}. */
     PeerInfo getInfoAt(long nowMillis) {
       int uptimeSeconds =
@@ -294,9 +299,9 @@ final class RoutingTable {
     if (endIndex - startIndex <= BUCKET_SIZE) {
       return -1;
     }
-    // Older entries stay, because uptime predicts uptime, unless they are ineligible.
+    // Older entries stay, because uptime predicts uptime, unless they are less useful.
     for (int index = Math.max(startIndex, NEIGHBOR_COUNT); index < endIndex; index++) {
-      if (surplus.isEligible() && !entries.get(index).isEligible()) {
+      if (surplus.getUsefulness() > entries.get(index).getUsefulness()) {
         return index;
       }
     }

@@ -59,6 +59,15 @@ public final class Availability {
     isUnreachable = value;
   }
 
+  public boolean isUnreachable() {
+    return isUnreachable;
+  }
+
+  /** Returns whether the store cannot grow by a quarter within its disk limit. */
+  public boolean isNearDiskLimit() {
+    return !store.hasRoomFor(store.getUsedBytes() / 4);
+  }
+
   /** Returns whether the disk has stopped completing syncs. */
   public boolean isDiskStalled() {
     return store.getSyncDelayMillis() > MAX_SYNC_DELAY_MILLIS;
@@ -117,11 +126,11 @@ public final class Availability {
 
   /** Returns whether this node retires once it holds no shard. */
   public boolean isLeaving() {
-    return isMachineLeaving() || drainModes.contains(DrainMode.LEAVE_AS_SIBLING);
+    return isLeavingUnconditionally() || drainModes.contains(DrainMode.LEAVE);
   }
 
   /** Returns whether a configuration shrinks if no peer can replace this node (R4). */
-  public boolean isMachineLeaving() {
-    return drainModes.contains(DrainMode.LEAVE);
+  public boolean isLeavingUnconditionally() {
+    return drainModes.contains(DrainMode.LEAVE_UNCONDITIONALLY);
   }
 }

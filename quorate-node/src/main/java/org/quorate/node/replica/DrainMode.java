@@ -6,8 +6,8 @@ public enum DrainMode {
   QUIT,
   /** Every shard that another node can take is handed off. */
   DRAIN,
-  /** A sibling retires while its machine stays, so it keeps a shard that no peer can take. */
-  LEAVE_AS_SIBLING,
-  /** The node retires. A configuration also shrinks if no peer can replace the node. */
-  LEAVE
+  /** The node retires, and keeps a shard until a peer can take it at the same fault tolerance. */
+  LEAVE,
+  /** The node retires even if a configuration has to shrink, or one zone gets its majority. */
+  LEAVE_UNCONDITIONALLY
 }

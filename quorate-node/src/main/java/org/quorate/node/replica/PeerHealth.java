@@ -1,6 +1,7 @@
 package org.quorate.node.replica;
 
 import org.quorate.protocol.wire.Heartbeat;
+import org.quorate.protocol.wire.Placement;
 
 /**
  * What this node has observed of one co-owner, in all shards and epochs.
@@ -135,6 +136,28 @@ public final class PeerHealth {
 
   public boolean isLeaving() {
     return latest.getLeaving();
+  }
+
+  public boolean isLeavingUnconditionally() {
+    return latest.getLeavingUnconditionally();
+  }
+
+  /** Returns whether the peer exceeds its disk limit, or clients cannot reach it. */
+  public boolean isUnwritable() {
+    return latest.getExceedsDiskLimit() || latest.getUnreachable();
+  }
+
+  public boolean isNearDiskLimit() {
+    return latest.getNearDiskLimit();
+  }
+
+  public boolean hasSentHeartbeat() {
+    return latest.hasMark();
+  }
+
+  /** Returns the default instance until {@link #hasSentHeartbeat}. */
+  public Placement getPlacement() {
+    return latest.getPlacement();
   }
 
   public boolean isOverloaded() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Supplier;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
@@ -32,6 +34,9 @@ import org.quorate.protocol.wire.StatusRequest;
  * Finds the rows of retired replicas of earlier incarnations. A later route proves only that its
  * owners once had those rows: their stores may have been lost or restored since. The rows are
  * therefore unconfirmed until an owner of a later epoch reports a quorum to this incarnation.
+ *
+ * <p>The rows of an owner that a shrink to one owner has dropped are the only other copy, and stay
+ * unconfirmed until the shard has grown again.
  */
 final class FormerCopies {
   private static final long STATUS_TIMEOUT_MILLIS = 4_000;
@@ -56,7 +61,7 @@ final class FormerCopies {
     Supplier<List<LiveRow>> pendingRows =
         Suppliers.memoize(() -> context.rows().getPendingRows(0, Shards.POSITION_LIMIT));
     for (RoleState state : context.replicas().listStates()) {
-      if (state.getRetired() && isOfEarlierIncarnation(state)) {
+      if (state.getRetired() && needsConfirmation(state)) {
         Configuration configuration = state.getConfiguration();
         addCopies(configuration, configuration.getRoute().getShard(), pendingRows, copies);
       }
@@ -66,7 +71,7 @@ final class FormerCopies {
 
   /** Returns whether the row of {@code pointer} at {@code position} lacks a confirmation. */
   boolean isUnconfirmed(RoleState pointer, long position) {
-    return isOfEarlierIncarnation(pointer)
+    return needsConfirmation(pointer)
         && !Iterables.any(
             listLaterRoutes(pointer.getConfiguration().getRoute()),
             later -> Shards.containsPosition(later.getShard(), position));
@@ -126,7 +131,8 @@ final class FormerCopies {
 
   /** Returns the confirmed routes and the own ones that are responsible for rows of the route. */
   private List<Route> listLaterRoutes(Route retired) {
-    List<Route> routes = new ArrayList<>(confirmedRoutes.values());
+    List<Route> routes =
+        new ArrayList<>(isOnlySpareCopy(retired) ? ImmutableList.of() : confirmedRoutes.values());
     for (RoleState state : context.replicas().listStates()) {
       if (state.getActivated()) {
         routes.add(state.getConfiguration().getRoute());
@@ -142,6 +148,20 @@ final class FormerCopies {
         || Iterables.any(
             requireNonNull(pendingRows.get()),
             row -> Shards.containsPosition(shard, row.getPosition()));
+  }
+
+  private boolean needsConfirmation(RoleState state) {
+    return isOfEarlierIncarnation(state) || isOnlySpareCopy(state.getConfiguration().getRoute());
+  }
+
+  private boolean isOnlySpareCopy(Route retired) {
+    ShardRoute current = context.peer().routes().findRoute(Shards.getStart(retired.getShard()));
+    return retired.getOwnersCount() > 1
+        && current != null
+        && current.owners().size() == 1
+        && Epochs.getGeneration(current.getEpoch()) == Epochs.getGeneration(retired.getEpoch())
+        && !context.availability().isLeaving()
+        && !context.store().exceedsDiskLimit();
   }
 
   private boolean isOfEarlierIncarnation(RoleState state) {

@@ -164,7 +164,7 @@ record ReplicaStatus(
   private String describeMissingOwners() {
     int peerCount = context.directory().countOtherMachines();
     if (peerCount >= 2) {
-      return "Enough nodes are running, and each may become an owner once it has been reachable for "
+      return "At least two of them must not be volunteers. Each node may become an owner once it has been reachable for "
           + context.genesis().getEligibilityMillis() / 1_000
           + " s.";
     }

@@ -265,7 +265,7 @@ public final class NodeStore {
   }
 
   /** See {@link Storage#getUsedBytes}. */
-  long getUsedBytes() {
+  public long getUsedBytes() {
     return storage.getUsedBytes();
   }
 

@@ -3,6 +3,7 @@ package org.quorate.testkit.simulation;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -91,6 +93,7 @@ public final class SimulatedCluster {
   private IdScope idScope = IdScope.WITHOUT_INVITE;
   private List<Double> cpuSlowdowns = List.of(0.0);
   private @Nullable List<SimulatedNode> bootstrapNodes;
+  private Consumer<SimulatedNode> nodeSetup = node -> {};
   private @Nullable MessageTracer tracer;
   private Predicate<ByteString> isExempt = key -> false;
 
@@ -121,12 +124,23 @@ public final class SimulatedCluster {
 
   /** Starts a node with a new identity. */
   public SimulatedNode addNode() {
+    return addNode(nodeSetup);
+  }
+
+  /** Starts a node with a new identity, after {@code setup} has configured it. */
+  public SimulatedNode addNode(Consumer<SimulatedNode> setup) {
     SimulatedNode node = addStoppedNode(Identity.generate(createRandom()));
+    setup.accept(node);
     if (nodes.size() == 1) {
       node.createNetwork();
     }
     node.start();
     return node;
+  }
+
+  /** Sets what configures the nodes that {@link #addNode()} starts from now on. */
+  public void setNodeSetup(Consumer<SimulatedNode> setup) {
+    nodeSetup = setup;
   }
 
   /** Starts a node and its siblings, {@code nodeCount} in all. */
@@ -143,6 +157,7 @@ public final class SimulatedCluster {
     SiblingSlot slot = new SiblingSlot(firstNode.getMachineId(), index);
     SimulatedNode sibling = addStoppedNode(slot.generateIdentity(createRandom()));
     sibling.setMachineId(slot.machineId());
+    copyPlacement(firstNode, sibling);
     sibling.start();
     return sibling;
   }
@@ -156,6 +171,7 @@ public final class SimulatedCluster {
   public SimulatedNode cloneNode(SimulatedNode original) {
     SimulatedNode copy = addStoppedNode(original.getHost().getIdentity());
     copy.restoreFiles(original.captureDisk());
+    copyPlacement(original, copy);
     copy.start();
     return copy;
   }
@@ -324,9 +340,15 @@ public final class SimulatedCluster {
         queue.getEventCount(),
         shards.getEntries().size(),
         shards.getEntries().stream().filter(ShardMap.Entry::atTarget).count());
-    int ownerCount = Math.min(Shards.OWNER_COUNT, (countRunningMachines() - 1) | 1);
-    return shards.isFullyReplicated(ownerCount)
+    return shards.isFullyReplicated(computeOwnerCount())
         && shards.getEntries().stream().allMatch(ShardMap.Entry::atTarget);
+  }
+
+  /** Returns how many owners the running machines allow, without a majority of volunteers. */
+  public int computeOwnerCount() {
+    int otherCount =
+        countMachines(getRunningNodes().stream().filter(node -> !node.isVolunteer()).toList());
+    return Ints.min(Shards.OWNER_COUNT, (countRunningMachines() - 1) | 1, 2 * otherCount - 1);
   }
 
   /** Writes text values in one transaction of a new client, and fails unless it commits. */
@@ -478,6 +500,13 @@ public final class SimulatedCluster {
     node.getHost().markAsNode();
     nodes.add(node);
     return node;
+  }
+
+  private static void copyPlacement(SimulatedNode source, SimulatedNode target) {
+    target.setZone(source.getZone());
+    if (source.isVolunteer()) {
+      target.markAsVolunteer();
+    }
   }
 
   private List<SimulatedNode> getActiveOwners(ByteString key) {

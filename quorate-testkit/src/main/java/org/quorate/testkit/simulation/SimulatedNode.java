@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
 import org.quorate.node.NodeSettings;
 import org.quorate.node.NodeStateMachine;
 import org.quorate.node.replica.DrainMode;
@@ -58,6 +59,7 @@ public final class SimulatedNode extends SimulatedPeer {
   private long serialHash = 1;
   private long location = 1;
   private long machineId;
+  private String zone = "";
 
   SimulatedNode(SimulatedCluster cluster, SimulatedHost host) {
     super(cluster, host);
@@ -72,6 +74,27 @@ public final class SimulatedNode extends SimulatedPeer {
   /** Returns the position of the first node of this node's machine. */
   public long getMachineId() {
     return machineId == 0 ? getHost().getPeer().computePosition() : machineId;
+  }
+
+  /** Sets the name of the zone for later starts, as {@code --zone} does; empty for none. */
+  public void setZone(String name) {
+    zone = name;
+  }
+
+  public String getZone() {
+    return zone;
+  }
+
+  public boolean isVolunteer() {
+    return getHost().getPrincipal().isVolunteer();
+  }
+
+  /** Gives later starts the credential of a volunteer. */
+  public void markAsVolunteer() {
+    getHost()
+        .setPrincipal(
+            new Principal(
+                Principal.Kind.NODE, "volunteer", List.of(), 0, Principal.NO_EXPIRY, 0, "", true));
   }
 
   /** Starts a process on the node's disk, with the cluster's current bootstrap addresses. */
@@ -219,7 +242,7 @@ public final class SimulatedNode extends SimulatedPeer {
   /** Hands off every shard and then stops; {@code leaving} lets a configuration shrink. */
   public void drain(boolean leaving) {
     logEvent(leaving ? "starts to leave" : "starts to drain");
-    startDrain(leaving ? DrainMode.LEAVE : DrainMode.DRAIN);
+    startDrain(leaving ? DrainMode.LEAVE_UNCONDITIONALLY : DrainMode.DRAIN);
   }
 
   /** Asks to be replaced, and stops once it has no shard. */
@@ -379,6 +402,7 @@ public final class SimulatedNode extends SimulatedPeer {
         new NodeSettings(
             getHost().getPeer(),
             machineId,
+            zone,
             cluster.getIdScope(),
             genesis,
             () -> bootstrapPeers,

@@ -125,7 +125,7 @@ class RandomMachineScenarioTest extends ConflictScenario {
     if (machine.size() > 1) {
       machine.forEach(SimulatedNode::restart);
       SimulatedNode sibling = machine.remove(machine.size() - 1);
-      sibling.startDrain(DrainMode.LEAVE_AS_SIBLING);
+      sibling.startDrain(DrainMode.LEAVE);
       cluster.pollUntil(
           () -> !sibling.isRunning() || hasSoleOwner(),
           Duration.ofMillis(250),

@@ -86,7 +86,7 @@ class SiblingScenarioTest {
     SimulatedNode sibling = machines.get(0).get(1);
     firstNode.restart();
 
-    sibling.startDrain(DrainMode.LEAVE_AS_SIBLING);
+    sibling.startDrain(DrainMode.LEAVE);
 
     cluster.waitUntil(() -> !sibling.isRunning(), Duration.ofMinutes(2));
     assertThat(cluster.getShardMap().getEntries())

@@ -81,7 +81,7 @@ class StatusScenarioTest extends Scenario {
         .contains(
             "owner "
                 + formatAddress(nodeC)
-                + " is down or unreachable for its co-owners, or has a failing disk");
+                + " is down, is unreachable for its co-owners, runs another release, or has a failing disk");
 
     partition.heal();
     nodeB.getStorage().setDiskLimitBytes(1);

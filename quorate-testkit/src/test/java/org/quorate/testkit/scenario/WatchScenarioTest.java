@@ -191,7 +191,7 @@ class WatchScenarioTest extends Scenario {
     startWatcher();
     List<Envelope> requests = watchMessages(matchMessage(Message::hasWatchRequest));
 
-    nodeA.startDrain(DrainMode.LEAVE);
+    nodeA.startDrain(DrainMode.LEAVE_UNCONDITIONALLY);
     waitUntil(() -> !cluster.getOwners(KEY).contains(nodeA));
     runSeconds(1);
 

@@ -244,9 +244,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     }
     HandoffPlanner.Plan hedge =
         planner.createHedge(
-            context
-                .directory()
-                .getClosestEligiblePeers(planner.getPoint(), PeerDirectory.LOOKUP_SIZE),
+            context.directory().getCandidates(planner.getPoint(), PeerDirectory.LOOKUP_SIZE),
             peer -> Iterables.any(rounds, round -> round.isWaitingFor(peer)));
     if (hedge != null
         && planner.isFeasible(hedge)
@@ -285,8 +283,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     int candidateCount = rank == 0 ? PeerDirectory.CANDIDATE_COUNT : PeerDirectory.LOOKUP_SIZE;
     long nowMillis = context.getMonotonicMillis();
     plannedInputHash = planner.computeInputHash();
-    List<PeerInfo> closest =
-        context.directory().getClosestEligiblePeers(planner.getPoint(), candidateCount);
+    List<PeerInfo> closest = context.directory().getCandidates(planner.getPoint(), candidateCount);
     HandoffPlanner.Plan draft = planner.createPlan(closest, /* isForced= */ false);
     isAtTarget = (draft == null || rank > 0) && planner.hasFinalOwners();
     if (draft == null && isForced) {

@@ -13,12 +13,12 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.replica.Availability;
 import org.quorate.node.replica.Configurations;
 import org.quorate.node.replica.PeerHealth;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
-import org.quorate.node.replica.handoff.OwnerSelection.Candidate;
-import org.quorate.node.replica.handoff.OwnerSelection.Health;
+import org.quorate.node.replica.handoff.Candidate.Health;
 import org.quorate.node.replica.health.Capacity;
 import org.quorate.node.replica.health.FailureDetector;
 import org.quorate.node.restore.RevivalCompletion;
@@ -27,8 +27,11 @@ import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.VersionFloors;
+import org.quorate.protocol.Zones;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.OwnerPlacement;
 import org.quorate.protocol.wire.PeerInfo;
+import org.quorate.protocol.wire.Placement;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Sibling;
@@ -51,6 +54,8 @@ public final class HandoffPlanner {
    * @param evictedOwners the owners that are dropped because they are not live
    * @param isRepair whether it concerns an owner that is not live or has restarted
    * @param expectsRoom whether it is a move to peers that were chosen for their room
+   * @param isRetirement whether all owners that are not live are leaving, so that no failure makes
+   *     it urgent
    */
   record Plan(
       Successors successors,
@@ -59,7 +64,8 @@ public final class HandoffPlanner {
       List<Peer> newOwners,
       List<Peer> evictedOwners,
       boolean isRepair,
-      boolean expectsRoom) {
+      boolean expectsRoom,
+      boolean isRetirement) {
     /** Returns whether {@code other} names the same incarnations. */
     boolean hasSameOwners(Plan other) {
       return successors
@@ -88,6 +94,9 @@ public final class HandoffPlanner {
 
   /** When the shard last had no quitting owner that it could spare. */
   private long noQuitMillis = Long.MIN_VALUE / 2;
+
+  /** See {@link #measureImpairment}. */
+  private long impairedSinceMillis = Long.MAX_VALUE;
 
   private long quorumLostMillis = Long.MIN_VALUE / 2;
 
@@ -133,7 +142,7 @@ public final class HandoffPlanner {
     List<Candidate> outsiders = describeOutsiders(closest);
     if (replica.getConfiguration().getAwaitsOwners() && Iterables.all(owners, Candidate::isLive)) {
       // The shard has no load yet, and no other machine may have reached the founder's siblings.
-      outsiders.removeIf(peer -> OwnerSelection.sharesMachine(peer, owners));
+      outsiders.removeIf(peer -> peer.sharesMachine(owners));
     }
     // A peer that refuses a shard for its size takes no other one for 10 minutes.
     if (isSlow == null && !outsiders.isEmpty() && splits.isTooLargeToMove()) {
@@ -155,22 +164,26 @@ public final class HandoffPlanner {
     // A restarted owner rejoins in seconds, and a move's copy can take minutes.
     boolean rejoinsFirst =
         Iterables.all(owners, Candidate::isLive) && Iterables.any(owners, this::isRenamed);
-    if (!rejoinsFirst && !awaitsReturn && !isInGrace(owners, failedMillis)) {
+    boolean isHealthy = Iterables.all(owners, Candidate::isLive);
+
+    // Without the other peers, the shard would shrink for a leaving owner that they can replace.
+    boolean usesOutsiders =
+        outsiders.isEmpty()
+            || Iterables.any(owners, owner -> owner.health() == Health.LEAVING_UNCONDITIONALLY)
+            || (!rejoinsFirst && !awaitsReturn && !isInGrace(owners, failedMillis));
+    if (usesOutsiders) {
       candidates.addAll(outsiders);
     }
-    long provenMillis =
-        LongMath.saturatedMultiply(context.genesis().getEligibilityMillis(), PROVEN_DELAY_FACTOR);
-    boolean isHealthy = Iterables.all(owners, Candidate::isLive);
-    List<Candidate> selected =
-        new OwnerSelection(
-                isHealthy && window.isOpen() ? restrictToOriginalOwners(candidates) : candidates,
-                provenMillis)
-            // A slow substitute is a replacement, so it is no reason to shrink (R4).
-            .selectOwners(isSlow == null ? failedMillis : 0);
+    long vacantMillis = Math.max(failedMillis, usesOutsiders ? measureImpairment(owners) : 0);
+    // A slow substitute is a replacement, so it is no reason to shrink (R4).
+    List<Candidate> selected = selectOwners(owners, candidates, isSlow == null ? vacantMillis : 0);
     boolean isRenamed = Iterables.any(owners, this::isRenamed);
     boolean isSame = keepsOwners(selected);
     isMovePostponed =
-        isSame && !keepsOwners(new OwnerSelection(candidates, 0).selectOwners(failedMillis));
+        isSame
+            && !keepsOwners(
+                new OwnerSelection(candidates, 0)
+                    .selectOwners(isHealthy ? Long.MAX_VALUE : vacantMillis));
     // Owners outside the shard move first. Otherwise they would inherit every descendant of it.
     boolean maySplit =
         isHealthy
@@ -185,9 +198,39 @@ public final class HandoffPlanner {
         : null;
   }
 
+  /**
+   * In the {@link ReturnWindow}, only a move towards the limits goes to other than original owners.
+   */
+  private List<Candidate> selectOwners(
+      List<Candidate> owners, List<Candidate> candidates, long vacantMillis) {
+    long provenMillis =
+        LongMath.saturatedMultiply(context.genesis().getEligibilityMillis(), PROVEN_DELAY_FACTOR);
+    List<Candidate> selected =
+        new OwnerSelection(candidates, provenMillis).selectOwners(vacantMillis);
+    if (!window.isOpen() || !Iterables.all(owners, Candidate::isLive)) {
+      return selected;
+    }
+    List<Candidate> returned =
+        new OwnerSelection(restrictToOriginalOwners(candidates), provenMillis).selectOwners(0);
+    return OwnerLimits.measureExcess(selected) < OwnerLimits.measureExcess(returned)
+        ? selected
+        : returned;
+  }
+
+  /** Returns for how long an owner has been unwritable, or the volunteers have had a majority. */
+  private long measureImpairment(List<Candidate> owners) {
+    if (!Iterables.any(owners, owner -> owner.health() == Health.UNWRITABLE)
+        && !OwnerSelection.hasVolunteerMajority(owners)) {
+      impairedSinceMillis = Long.MAX_VALUE;
+      return 0;
+    }
+    impairedSinceMillis = Math.min(impairedSinceMillis, context.getMonotonicMillis());
+    return context.getMonotonicMillis() - impairedSinceMillis;
+  }
+
   private static boolean hasSubstitute(List<Candidate> owners, List<Candidate> outsiders) {
     Iterable<Candidate> liveOwners = Iterables.filter(owners, Candidate::isLive);
-    return Iterables.any(outsiders, peer -> !OwnerSelection.sharesMachine(peer, liveOwners));
+    return Iterables.any(outsiders, peer -> !peer.sharesMachine(liveOwners));
   }
 
   private boolean keepsOwners(List<Candidate> selected) {
@@ -240,6 +283,10 @@ public final class HandoffPlanner {
         return false;
       }
     }
+    if (!isMovePostponed) {
+      // A shard with final owners makes no plan that would end the measurement.
+      impairedSinceMillis = Long.MAX_VALUE;
+    }
     return !isMovePostponed && !isHandoffRequested();
   }
 
@@ -248,9 +295,13 @@ public final class HandoffPlanner {
     for (int index = 0; index < replica.getViews().size(); index++) {
       String owner = "owner " + replica.getOwners().get(index).formatAddress();
       if (classifyOwner(index) == Health.FAILED) {
-        return owner + " is down or unreachable for its co-owners, or has a failing disk";
+        return owner
+            + " is down, is unreachable for its co-owners, runs another release, or has a failing disk";
       } else if (isRenamed(index)) {
         return owner + " has restarted or moved, and has yet to rejoin";
+      } else if (classifyOwner(index) == Health.LEAVING) {
+        return owner
+            + " is leaving, and stays until a node replaces it at the same fault tolerance";
       } else if (classifyOwner(index) != Health.LIVE) {
         return owner + " has asked to be replaced";
       }
@@ -260,6 +311,9 @@ public final class HandoffPlanner {
     }
     if (!isMovePostponed) {
       return "a handoff is due";
+    }
+    if (impairedSinceMillis != Long.MAX_VALUE) {
+      return "volunteers have the majority, until other nodes replace them or the shard shrinks";
     }
     return window.isOpen()
         ? "a move to closer nodes waits for failed nodes to return"
@@ -342,7 +396,7 @@ public final class HandoffPlanner {
   private boolean isSplitDue(List<Candidate> candidates) {
     // Siblings can share a load only if each is the closest to another shard.
     boolean containsSiblings =
-        OwnerSelection.countMachines(selectInShard(candidates)) < countInShard(candidates);
+        Candidate.countMachines(selectInShard(candidates)) < countInShard(candidates);
     return (!isMovePostponed
             && !replica.getConfiguration().getAwaitsOwners()
             && (containsSiblings
@@ -412,11 +466,13 @@ public final class HandoffPlanner {
                 located.peer(),
                 info.getIncarnation(),
                 Machines.getMachineId(info, located.position()),
+                info.getPlacement(),
                 located.position() ^ point,
                 Health.LIVE,
                 /* isOwner= */ false,
                 info.getUptimeSeconds() * 1_000L,
-                !capacity.hasRoom(info, replica.getShard())));
+                !capacity.hasRoom(info, replica.getShard()),
+                /* isNearDiskLimit= */ false));
       }
     }
     return outsiders;
@@ -445,6 +501,7 @@ public final class HandoffPlanner {
               index == replica.getOwnerIndex()
                   ? Machines.getMachineId(context.directory().getSelf(), located.position())
                   : Machines.getMachineId(replica.getConfiguration(), located.position()),
+              getPlacement(index, located.position()),
               located.position() ^ point,
               health,
               /* isOwner= */ true,
@@ -452,8 +509,10 @@ public final class HandoffPlanner {
                   ? context.directory().getSelf().getUptimeSeconds() * 1_000L
                   : view.health.getUptimeMillis(detector.getTick()),
               isSurplus(index)
-                  && !Capacity.isOversized(
-                      replica.getShard(), context.directory().getNodeCount())));
+                  && !Capacity.isOversized(replica.getShard(), context.directory().getNodeCount()),
+              index == replica.getOwnerIndex()
+                  ? context.availability().isNearDiskLimit()
+                  : view.health.isNearDiskLimit()));
     }
     return owners;
   }
@@ -461,14 +520,22 @@ public final class HandoffPlanner {
   private Health classifyOwner(int index) {
     boolean isSelf = index == replica.getOwnerIndex();
     PeerHealth health = replica.getViews().get(index).health;
-    if (isSelf ? context.availability().isMachineLeaving() : health.isLeaving()) {
-      return Health.LEAVING;
+    Availability own = context.availability();
+    if (isSelf ? own.isLeavingUnconditionally() : health.isLeavingUnconditionally()) {
+      return Health.LEAVING_UNCONDITIONALLY;
     }
     if (detector.hasFailed(replica, index)) {
       return Health.FAILED;
     }
-    return hasFailedToRejoin(index)
-            || (isSelf ? context.availability().isDraining() : health.isDraining())
+    if (isSelf
+        ? context.store().exceedsDiskLimit() || own.isUnreachable()
+        : health.isUnwritable()) {
+      return Health.UNWRITABLE;
+    }
+    if (isSelf ? own.isLeaving() : health.isLeaving()) {
+      return Health.LEAVING;
+    }
+    return hasFailedToRejoin(index) || (isSelf ? own.isDraining() : health.isDraining())
         ? Health.DRAINING
         : Health.LIVE;
   }
@@ -483,6 +550,16 @@ public final class HandoffPlanner {
         : replica.getViews().get(index).isSurplus;
   }
 
+  private Placement getPlacement(int index, long position) {
+    if (index == replica.getOwnerIndex()) {
+      return context.directory().getSelf().getPlacement();
+    }
+    PeerHealth health = replica.getViews().get(index).health;
+    return health.hasSentHeartbeat()
+        ? health.getPlacement()
+        : Zones.getPlacement(replica.getConfiguration(), position);
+  }
+
   private long getIncarnation(int index) {
     return index == replica.getOwnerIndex()
         ? context.lineage().getIncarnation()
@@ -492,7 +569,7 @@ public final class HandoffPlanner {
   /** A draining owner rejoins too, because it stays an owner while no peer can replace it. */
   private boolean isRenamed(Candidate peer) {
     return peer.isOwner()
-        && (peer.isLive() || (peer.health() == Health.DRAINING && !isExcluded(peer.peer())))
+        && (peer.isLive() || (peer.isDraining() && !isExcluded(peer.peer())))
         && isRenamed(Configurations.findOwnerIndex(replica.getOwners(), peer.peer()));
   }
 
@@ -527,7 +604,10 @@ public final class HandoffPlanner {
       route.setImportWatermarkMillis(0);
     }
     Configuration.Builder configuration =
-        replica.getConfiguration().toBuilder().clearIncarnations().clearSiblings();
+        replica.getConfiguration().toBuilder()
+            .clearIncarnations()
+            .clearSiblings()
+            .clearPlacements();
     if (replica.getHandoff().isOpenRequested()) {
       // The end of an adoption's check does not replace an import.
       configuration
@@ -548,6 +628,10 @@ public final class HandoffPlanner {
       if (owner.machineId() != position) {
         configuration.addSiblings(
             Sibling.newBuilder().setPosition(position).setMachineId(owner.machineId()));
+      }
+      if (owner.hasNamedZone() || owner.isVolunteer()) {
+        configuration.addPlacements(
+            OwnerPlacement.newBuilder().setPosition(position).setPlacement(owner.placement()));
       }
       // Every incarnation that is new to the configuration shows that it runs and has a copy.
       boolean isNew =
@@ -578,7 +662,9 @@ public final class HandoffPlanner {
         isRepair,
         !isRepair
             && !window.isOpen()
-            && Iterables.all(owners, owner -> owner.isOwner() || !owner.isFull()));
+            && Iterables.all(owners, owner -> owner.isOwner() || !owner.isFull()),
+        !evictedOwners.isEmpty()
+            && Iterables.all(describeOwners(), owner -> owner.isLive() || owner.isLeaving()));
   }
 
   private boolean isExcluded(Peer peer) {

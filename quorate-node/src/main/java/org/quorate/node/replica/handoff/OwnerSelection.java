@@ -1,67 +1,35 @@
 package org.quorate.node.replica.handoff;
 
-import com.google.common.collect.HashMultiset;
+import static org.quorate.node.replica.handoff.Candidate.countMachines;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Ordering;
-import com.google.common.collect.Sets;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.quorate.node.replica.handoff.Candidate.Health;
 import org.quorate.node.replica.health.FailureDetector;
-import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 
 /**
- * Chooses the owners of a shard's next epoch: the closest live peers with room, such that neither
- * newcomers nor one household have a majority where other peers exist. No two owners are ever on
- * the same machine.
+ * Chooses the owners of a shard's next epoch: the closest live peers with room, within the {@link
+ * OwnerLimits}.
  */
 final class OwnerSelection {
-  /** The state of a prospective owner. Of the current owners, the last kinds are replaced first. */
-  enum Health {
-    LIVE,
-    DRAINING,
-    FAILED,
-    LEAVING
-  }
-
-  /**
-   * A current owner, or an eligible peer.
-   *
-   * @param machineId see {@link org.quorate.protocol.Machines}
-   * @param distance from the shard's point
-   * @param isFull whether the peer owns its share without this shard
-   */
-  record Candidate(
-      Peer peer,
-      long incarnation,
-      long machineId,
-      long distance,
-      Health health,
-      boolean isOwner,
-      long uptimeMillis,
-      boolean isFull) {
-    boolean isLive() {
-      return health == Health.LIVE;
-    }
-
-    Candidate withFull(boolean value) {
-      return new Candidate(
-          peer, incarnation, machineId, distance, health, isOwner, uptimeMillis, value);
-    }
-  }
-
   /** Shrinking for one failed owner drops a live one too, so it waits for a short outage to end. */
   private static final long OUTAGE_MILLIS = 120_000;
 
-  private static final int IPV6_PREFIX_BYTES = 8;
+  /** Only an operator shrinks a shard below this many owners. */
+  private static final int MIN_OWNER_COUNT = 3;
+
+  private static final int MIN_QUORUM_SIZE = Shards.getQuorumSize(MIN_OWNER_COUNT);
+
   private static final Comparator<Candidate> BY_DISTANCE =
       Comparator.comparingLong(Candidate::distance);
 
@@ -70,7 +38,14 @@ final class OwnerSelection {
 
   private final List<Candidate> owners = new ArrayList<>();
   private final List<Candidate> liveOwners;
+
+  /** The live peers, and the owners that stay unless they are replaced. */
+  private final List<Candidate> running;
+
   private final long provenMillis;
+
+  /** False if the volunteers have a majority already, and too few other nodes run to end that. */
+  private final boolean limitsVolunteers;
 
   /**
    * Ranks {@code candidates}: the current owners and some live peers, each key once.
@@ -88,7 +63,9 @@ final class OwnerSelection {
     others.sort(Comparator.comparing(Candidate::health).thenComparing(other -> !other.isOwner()));
     Iterables.addAll(owners, Iterables.filter(Iterables.concat(live, others), Candidate::isOwner));
     Iterables.addAll(live, Iterables.filter(others, Candidate::isLive));
-    liveOwners = ImmutableList.copyOf(Iterables.filter(owners, Candidate::isLive));
+    liveOwners = filterPeers(owners, Candidate::isLive);
+    running = filterPeers(candidates, peer -> peer.isLive() || peer.isDraining());
+    limitsVolunteers = !hasVolunteerMajority(owners) || hasQuorumWithoutVolunteers();
     Map<Long, Long> uptimesByMachine = new HashMap<>();
     live.forEach(peer -> uptimesByMachine.merge(peer.machineId(), peer.uptimeMillis(), Math::max));
     List<Long> longestUptimes =
@@ -104,137 +81,168 @@ final class OwnerSelection {
    * Returns the next owners, closest first, of which at most a minority is new. Repair comes first,
    * then growth by 2, and then a move towards better owners.
    *
-   * @param failedMillis how long the owner that failed first has been of no use
+   * @param vacantMillis for how long an owner has failed, has been unwritable, or has been one
+   *     volunteer too many
    */
-  List<Candidate> selectOwners(long failedMillis) {
+  List<Candidate> selectOwners(long vacantMillis) {
+    return ImmutableList.sortedCopyOf(BY_DISTANCE, selectUnsorted(vacantMillis));
+  }
+
+  static boolean hasVolunteerMajority(List<Candidate> owners) {
+    return filterPeers(owners, Candidate::isVolunteer).size() > owners.size() / 2;
+  }
+
+  private List<Candidate> selectUnsorted(long vacantMillis) {
     int ownerCount = owners.size();
-    if (isShrinkDue(failedMillis)) {
-      List<Candidate> shrunk = completeOwners(ownerCount - 2);
+    if (isShrinkDue(vacantMillis)) {
+      // Of the live owners, those that will soon be unwritable are dropped first.
+      List<Candidate> ranked =
+          ImmutableList.sortedCopyOf(Comparator.comparing(Candidate::isNearDiskLimit), liveOwners);
+      List<Candidate> shrunk =
+          completeOwners(
+              createLimits(ownerCount - 2).addPeers(ImmutableList.of(), ranked), ownerCount - 2);
       // Leaving owners stay while the remaining ones would have no running majority.
       if (countOwners(shrunk, Health.FAILED) <= shrunk.size() / 2) {
         return shrunk;
       }
     }
     if (liveOwners.size() < ownerCount) {
-      return completeOwners(ownerCount);
+      return repairOwners();
     }
-    if (ownerCount < Shards.OWNER_COUNT && countMachines(live) >= ownerCount + 2) {
-      return completeOwners(ownerCount + 2);
+    if (ownerCount < Shards.OWNER_COUNT
+        && countUsableMachines(live, ownerCount + 2) >= ownerCount + 2) {
+      return completeOwners(liveOwners, ownerCount + 2);
     }
     if (ownerCount == 1) {
       // The only copy of a shard stays on its machine.
-      Iterable<Candidate> machine = Iterables.filter(live, peer -> sharesMachine(peer, owners));
-      return selectFirstOfMachines(ownerCount, machine);
+      return filterPeers(live, peer -> peer.sharesMachine(owners)).subList(0, 1);
     }
     return moveOwners();
   }
 
-  /** R4: only for departed owners with no replacement, and below 3 only for one that is leaving. */
-  private boolean isShrinkDue(long failedMillis) {
-    int runningCount =
-        countMachines(
-            Iterables.concat(
-                live, Iterables.filter(owners, owner -> owner.health() == Health.DRAINING)));
-    int vacantCount = owners.size() - runningCount;
-    if (vacantCount > countOwners(owners, Health.FAILED)) {
-      return owners.size() > 1;
+  /** R4: only for owners with no replacement, and below 3 only with an operator's consent. */
+  private boolean isShrinkDue(long vacantMillis) {
+    int ownerCount = owners.size();
+    if (countOwners(owners, Health.LEAVING_UNCONDITIONALLY) > 0
+        && ownerCount - countUsableMachines(running, ownerCount)
+            > countOwners(owners, Health.FAILED)) {
+      return ownerCount > 1;
     }
-    return owners.size() > 3
+    // Where all disks are nearly full, fewer owners would lose copies and still take no write.
+    boolean hasQuorumWithRoom =
+        countMachines(filterPeers(live, peer -> !peer.isNearDiskLimit())) >= MIN_QUORUM_SIZE;
+    List<Candidate> useful =
+        filterPeers(running, peer -> peer.health() != Health.UNWRITABLE || !hasQuorumWithRoom);
+    int vacantCount = ownerCount - countUsableMachines(useful, ownerCount);
+    return ownerCount > MIN_OWNER_COUNT
         && vacantCount > 0
-        && failedMillis >= (vacantCount > 1 ? FailureDetector.GRACE_MILLIS : OUTAGE_MILLIS);
+        && (!limitsVolunteers || hasQuorumWithoutVolunteers())
+        && vacantMillis >= (vacantCount > 1 ? FailureDetector.GRACE_MILLIS : OUTAGE_MILLIS);
   }
 
-  /** Keeps the live owners, and adds other peers or, failing that, the remaining owners. */
-  private List<Candidate> completeOwners(int ownerCount) {
-    List<Candidate> kept = liveOwners.subList(0, Math.min(ownerCount, liveOwners.size()));
+  private boolean hasQuorumWithoutVolunteers() {
+    return countMachines(filterPeers(running, peer -> !peer.isVolunteer())) >= MIN_QUORUM_SIZE;
+  }
+
+  /** Returns how many machines of {@code peers} may be among {@code ownerCount} owners. */
+  private int countUsableMachines(List<Candidate> peers, int ownerCount) {
+    return Math.min(
+        countMachines(peers),
+        countMachines(filterPeers(peers, peer -> !peer.isVolunteer()))
+            + getMaxVolunteerCount(ownerCount));
+  }
+
+  /** Keeps as many leaving owners as it takes to give no named zone a new majority. */
+  private List<Candidate> repairOwners() {
+    List<Candidate> kept = new ArrayList<>(liveOwners);
+    List<Candidate> repaired = completeOwners(kept, owners.size());
+    Multiset<Long> zones = OwnerLimits.countZones(owners);
+    for (Candidate leaving :
+        ImmutableList.sortedCopyOf(
+            Comparator.comparingInt(owner -> zones.count(owner.getZoneId())),
+            filterPeers(owners, owner -> owner.health() == Health.LEAVING))) {
+      if (hasNamedZoneMajority(repaired) && !hasNamedZoneMajority(owners)) {
+        kept.add(leaving);
+        repaired = completeOwners(kept, owners.size());
+      }
+    }
+    return repaired;
+  }
+
+  private static boolean hasNamedZoneMajority(List<Candidate> owners) {
+    return OwnerLimits.countLargestZone(filterPeers(owners, Candidate::hasNamedZone))
+        > owners.size() / 2;
+  }
+
+  /** Adds other peers to {@code kept} or, failing that, the remaining owners. */
+  private List<Candidate> completeOwners(List<Candidate> kept, int ownerCount) {
+    OwnerLimits limits = createLimits(ownerCount);
     int maxNewCount = owners.size() == 1 ? ownerCount : ownerCount / 2;
-    return selectFirstOfMachines(
-        ownerCount,
-        Iterables.concat(
-            Iterables.limit(selectTarget(kept, ownerCount), kept.size() + maxNewCount), owners));
+    List<Candidate> selected =
+        ImmutableList.copyOf(
+            Iterables.limit(limits.addPeers(kept, live), kept.size() + maxNewCount));
+    for (Health health : Health.values()) {
+      selected = limits.addPeers(selected, filterPeers(owners, owner -> owner.health() == health));
+    }
+    return addSurplusVolunteers(selected, ownerCount);
   }
 
-  /** Replaces up to a minority of the owners, newcomers first, by peers of the target. */
+  /** Owners that have restarted as volunteers may exceed their limit, and stay until replaced. */
+  private List<Candidate> addSurplusVolunteers(List<Candidate> selected, int ownerCount) {
+    return new OwnerLimits(
+            ownerCount,
+            /* maxVolunteerCount= */ ownerCount,
+            /* provenMillis= */ 0,
+            /* maxNewcomerCount= */ 0)
+        .addPeers(selected, owners);
+  }
+
+  /**
+   * Replaces up to a minority of the owners, newcomers first, by peers of the target. No step on
+   * the way is further from the limits than both of its ends.
+   */
   private List<Candidate> moveOwners() {
-    List<Candidate> target = selectTarget(ImmutableList.of(), owners.size());
-    return selectFirstOfMachines(
-        owners.size(),
-        Iterables.concat(
-            Iterables.filter(target, Candidate::isOwner),
-            Iterables.limit(Iterables.filter(target, peer -> !peer.isOwner()), owners.size() / 2),
-            Iterables.filter(owners, owner -> !hasShortUptime(owner)),
-            owners));
-  }
-
-  /** Returns the first {@code ownerCount} of {@code peers} on distinct machines, closest first. */
-  private static List<Candidate> selectFirstOfMachines(int ownerCount, Iterable<Candidate> peers) {
-    List<Candidate> selected = new ArrayList<>();
-    for (Candidate peer : peers) {
-      if (selected.size() < ownerCount && !sharesMachine(peer, selected)) {
-        selected.add(peer);
+    OwnerLimits limits = createLimits(owners.size());
+    List<Candidate> target = limits.addPeers(ImmutableList.of(), live);
+    List<Candidate> newOwners = filterPeers(target, peer -> !peer.isOwner());
+    List<Candidate> remaining =
+        ImmutableList.sortedCopyOf(Comparator.comparing(this::hasShortUptime), owners);
+    int maxExcess =
+        Math.max(
+            OwnerLimits.measureExcess(owners),
+            target.size() == owners.size() ? OwnerLimits.measureExcess(target) : 0);
+    for (int count = Math.min(newOwners.size(), owners.size() / 2); count > 0; count--) {
+      List<Candidate> kept = new ArrayList<>(filterPeers(target, Candidate::isOwner));
+      kept.addAll(newOwners.subList(0, count));
+      List<Candidate> step = addSurplusVolunteers(limits.addPeers(kept, remaining), owners.size());
+      if (OwnerLimits.measureExcess(step) <= maxExcess) {
+        return step;
       }
     }
-    return ImmutableList.sortedCopyOf(BY_DISTANCE, selected);
+    return owners;
   }
 
-  /** Adds live peers to {@code kept}, and drops a limit only if too few peers satisfy it. */
-  private List<Candidate> selectTarget(List<Candidate> kept, int ownerCount) {
-    int minority = ownerCount / 2;
-    List<Candidate> target = kept;
+  private OwnerLimits createLimits(int ownerCount) {
     // Owners that have restarted are newcomers too, but that alone is not worth a copy.
-    for (int maxShortUptimeCount :
-        new int[] {Math.max(minority, countShortUptimes(liveOwners)), ownerCount}) {
-      for (int maxCountPerPrefix : new int[] {minority, ownerCount}) {
-        target = addPeers(kept, ownerCount, maxShortUptimeCount, maxCountPerPrefix);
-        if (target.size() == ownerCount) {
-          return target;
-        }
-      }
-    }
-    return target;
+    int maxNewcomerCount =
+        Math.max(ownerCount / 2, filterPeers(liveOwners, this::hasShortUptime).size());
+    return new OwnerLimits(
+        ownerCount, getMaxVolunteerCount(ownerCount), provenMillis, maxNewcomerCount);
   }
 
-  private List<Candidate> addPeers(
-      List<Candidate> kept, int ownerCount, int maxShortUptimeCount, int maxCountPerPrefix) {
-    List<Candidate> selected = new ArrayList<>(kept);
-    Multiset<ByteString> addressPrefixes =
-        HashMultiset.create(Lists.transform(kept, OwnerSelection::getAddressPrefix));
-    for (Candidate candidate : live) {
-      if (selected.size() < ownerCount
-          && !sharesMachine(candidate, selected)
-          && (!hasShortUptime(candidate) || countShortUptimes(selected) < maxShortUptimeCount)
-          && addressPrefixes.count(getAddressPrefix(candidate)) < maxCountPerPrefix) {
-        selected.add(candidate);
-        addressPrefixes.add(getAddressPrefix(candidate));
-      }
-    }
-    return selected;
-  }
-
-  /** Returns whether {@code peer} or one of its siblings is among {@code others}. */
-  static boolean sharesMachine(Candidate peer, Iterable<Candidate> others) {
-    return Iterables.any(others, other -> other.machineId() == peer.machineId());
-  }
-
-  static int countMachines(Iterable<Candidate> peers) {
-    return Sets.newHashSet(Iterables.transform(peers, Candidate::machineId)).size();
-  }
-
-  private static int countOwners(List<Candidate> peers, Health health) {
-    return Collections.frequency(Lists.transform(peers, Candidate::health), health);
-  }
-
-  private int countShortUptimes(List<Candidate> peers) {
-    return Iterables.size(Iterables.filter(peers, this::hasShortUptime));
+  private int getMaxVolunteerCount(int ownerCount) {
+    return limitsVolunteers ? ownerCount / 2 : ownerCount;
   }
 
   private boolean hasShortUptime(Candidate candidate) {
     return candidate.uptimeMillis() < provenMillis;
   }
 
-  /** Returns the IPv4 address or the IPv6 subnet, which peers behind one router have in common. */
-  private static ByteString getAddressPrefix(Candidate candidate) {
-    byte[] address = candidate.peer().address().getAddress().getAddress();
-    return ByteString.copyFrom(address, 0, Math.min(address.length, IPV6_PREFIX_BYTES));
+  private static int countOwners(List<Candidate> peers, Health health) {
+    return filterPeers(peers, peer -> peer.health() == health).size();
+  }
+
+  private static List<Candidate> filterPeers(List<Candidate> peers, Predicate<Candidate> filter) {
+    return ImmutableList.copyOf(Iterables.filter(peers, filter::test));
   }
 }

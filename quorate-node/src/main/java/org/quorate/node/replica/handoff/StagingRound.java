@@ -123,7 +123,10 @@ final class StagingRound {
               ? 1
               : 0;
     }
-    if (!plan.isRepair() || unreliableCount < 2 || unreliableCount >= replica.getQuorumSize()) {
+    if (!plan.isRepair()
+        || plan.isRetirement()
+        || unreliableCount < 2
+        || unreliableCount >= replica.getQuorumSize()) {
       return false;
     }
     Region shard = Region.coverShard(replica.getShard());
@@ -218,7 +221,8 @@ final class StagingRound {
               || message.getStageReply().getRefused()
               || message.getStageReply().getIncarnation() != successor.getIncarnations(ownerIndex);
       defersOutcomes = message != null && message.getStageReply().getDefersOutcomes();
-      requiresOutcomes |= defersOutcomes && hasTooFewBackfilledOwners(successor);
+      requiresOutcomes |=
+          defersOutcomes && (plan.isRetirement() || hasTooFewBackfilledOwners(successor));
       isReady =
           !hasFailed
               && !(defersOutcomes && requiresOutcomes)

@@ -30,6 +30,7 @@ import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.Heartbeat;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
@@ -213,6 +214,8 @@ public final class HeartbeatService {
             replicas.getSelf().encode(),
             context.availability().isDraining(),
             context.availability().isDiskFailing(),
+            context.availability().isNearDiskLimit(),
+            context.store().exceedsDiskLimit(),
             detector.isSelfOverloaded(),
             capacity.getSurplusShard());
     for (PeerHealth health : detector.getPeers()) {
@@ -258,16 +261,23 @@ public final class HeartbeatService {
   }
 
   private void sendHeartbeat(Peer recipient, Heartbeat.Builder heartbeat) {
+    PeerInfo self = context.directory().getSelf();
+    if (self.hasPlacement()) {
+      heartbeat.setPlacement(self.getPlacement());
+    }
     int tickCount = detector.countTicksUntilHeartbeat(recipient);
     heartbeat
         .setMark(context.lineage().getCurrentMark())
         .setDraining(context.availability().isDraining())
         .setQuitting(context.availability().isQuitting())
-        .setLeaving(context.availability().isMachineLeaving())
+        .setLeaving(context.availability().isLeaving())
+        .setLeavingUnconditionally(context.availability().isLeavingUnconditionally())
+        .setUnreachable(context.availability().isUnreachable())
+        .setNearDiskLimit(context.availability().isNearDiskLimit())
         .setDiskFailing(context.availability().isDiskFailing())
         .setExceedsDiskLimit(context.store().exceedsDiskLimit())
         .setOverloaded(detector.isSelfOverloaded())
-        .setUptimeSeconds(context.directory().getSelf().getUptimeSeconds())
+        .setUptimeSeconds(self.getUptimeSeconds())
         .setNextTickCount(tickCount < 0 ? IDLE_TICKS_PER_PEER : tickCount);
     context.peer().send(recipient, Message.newBuilder().setHeartbeat(heartbeat));
   }

@@ -59,7 +59,7 @@ final class PermanentFaults {
   boolean leaveNetwork(SimulatedNode victim) {
     if (isSibling(victim)) {
       cluster.logEvent(victim + " starts to leave as a sibling");
-      victim.startDrain(DrainMode.LEAVE_AS_SIBLING);
+      victim.startDrain(DrainMode.LEAVE);
       scheduleLeaveEnd(victim);
       return true;
     }

@@ -1,0 +1,89 @@
+package org.quorate.client.status;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+
+/**
+ * Predicts whether a machine can leave without lowering a shard's fault tolerance. The owners
+ * enforce that themselves; the prediction lets an operator's tool wait, or refuse before anything
+ * changes.
+ */
+public final class LeaveCheck {
+  private LeaveCheck() {}
+
+  /**
+   * Returns what the departure of {@code machineId} would cost, as a clause, or nothing.
+   *
+   * @param isAvailable tests for the nodes that may take over its shards
+   */
+  public static Optional<String> findLoss(
+      NetworkStatus status, long machineId, Predicate<NodeStatus> isAvailable) {
+    for (ShardStatus shard : status.shards()) {
+      List<NodeStatus> staying = new ArrayList<>();
+      for (Peer owner : shard.route().owners()) {
+        staying.add(status.getNode(owner));
+      }
+      if (staying.removeIf(owner -> owner.isReachable() && owner.getMachineId() == machineId)) {
+        List<NodeStatus> substitutes = new ArrayList<>(status.nodes());
+        substitutes.removeIf(
+            node ->
+                !isAvailable.test(node)
+                    || node.getMachineId() == machineId
+                    || Iterables.any(
+                        staying, owner -> owner.getMachineId() == node.getMachineId()));
+        Optional<String> loss = findShardLoss(shard, staying, substitutes);
+        if (loss.isPresent()) {
+          return loss;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> findShardLoss(
+      ShardStatus shard, List<NodeStatus> staying, List<NodeStatus> substitutes) {
+    int ownerCount = shard.route().owners().size();
+    String prefix = Shards.formatPrefix(shard.route().getShard());
+    String name = "shard " + (prefix.isEmpty() ? "(root)" : prefix);
+    if (substitutes.isEmpty()) {
+      return Optional.of(
+          "no other running machine can replace it among the " + ownerCount + " owners of " + name);
+    }
+    substitutes.removeIf(node -> completesMajority(node, staying, NodeStatus::isVolunteer));
+    if (substitutes.isEmpty()) {
+      return Optional.of(
+          "only volunteers can replace it, and they would get the majority of " + name);
+    }
+    String zone = substitutes.get(0).getZone();
+    substitutes.removeIf(
+        node ->
+            node.hasNamedZone()
+                && Iterables.all(
+                    shard.writableOwners(),
+                    owner -> !owner.hasNamedZone() || countZone(shard, owner) <= ownerCount / 2)
+                && completesMajority(
+                    node, staying, other -> other.getZone().equals(node.getZone())));
+    return substitutes.isEmpty()
+        ? Optional.of("its replacement would give zone " + zone + " the majority of " + name)
+        : Optional.empty();
+  }
+
+  private static long countZone(ShardStatus shard, NodeStatus node) {
+    return shard.writableOwners().stream()
+        .filter(owner -> owner.getZone().equals(node.getZone()))
+        .count();
+  }
+
+  /**
+   * Returns whether {@code node} is in a group that has a majority with it, and none without it.
+   */
+  private static boolean completesMajority(
+      NodeStatus node, List<NodeStatus> staying, Predicate<NodeStatus> isInGroup) {
+    return isInGroup.test(node) && staying.stream().filter(isInGroup).count() == staying.size() / 2;
+  }
+}
