@@ -118,7 +118,13 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
             "--network-seed=" + model.seed(),
             "--network-trigger=" + getTriggerFile(layout));
     LocalCluster cluster =
-        LocalCluster.start(layout, launcher.withNodeArguments(arguments), joinedNetwork);
+        LocalCluster.start(
+            layout,
+            index ->
+                launcher
+                    .withNodeArguments(arguments)
+                    .withZone(settings.profile().nodes().getZone(index)),
+            joinedNetwork);
     return new ProcessTestbed(
         cluster,
         cluster.getInvite(),

@@ -93,6 +93,8 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
         new SimulatedProcess(queue, () -> SimulatedHost.START_EPOCH_MILLIS + queue.getMillis(), 0);
     random = cluster.createRandom();
     nodes = new ArrayList<>();
+    cluster.setNodeSetup(
+        node -> node.setZone(settings.profile().nodes().getZone(cluster.getNodes().size() - 1)));
     startNodes(settings.profile().nodes().count());
   }
 
@@ -212,7 +214,7 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
 
   @Override
   public void replaceNode(int index) {
-    nodes.set(index, cluster.addNode());
+    nodes.set(index, cluster.addNode(node -> node.setZone(nodes.get(index).getZone())));
     cachedRunningNodes = null;
   }
 

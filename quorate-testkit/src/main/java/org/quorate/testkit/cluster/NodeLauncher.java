@@ -45,6 +45,11 @@ public record NodeLauncher(
         wrapper);
   }
 
+  /** Returns a copy whose nodes are in the zone {@code name}, unless that is empty. */
+  public NodeLauncher withZone(String name) {
+    return name.isEmpty() ? this : withNodeArguments(List.of("--zone=" + name));
+  }
+
   /**
    * Returns a copy for {@code nodeCount} nodes on this machine. If they outnumber its cores, they
    * do without the optimizing compiler and its warm-up, unless {@link #javaOptions} enable it.

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static org.quorate.testkit.profile.Ranges.checkFraction;
 import static org.quorate.testkit.profile.Ranges.checkRange;
 
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
 import java.util.List;
 import org.quorate.api.Limits;
 import org.quorate.protocol.Shards;
@@ -47,11 +49,42 @@ public record Profile(
     busyRecords = List.copyOf(busyRecords);
   }
 
-  /** The node processes. A cluster with {@code scaled} false has the same size at every scale. */
-  public record Nodes(int count, boolean scaled) {
+  /**
+   * The node processes. A cluster with {@code scaled} false has the same size at every scale.
+   *
+   * @param zoneWeights the relative sizes of the named zones; empty for none
+   */
+  public record Nodes(int count, boolean scaled, List<Integer> zoneWeights) {
     /** Validates the fields. */
     public Nodes {
       checkRange("nodes.count", count, 1, 1e6);
+      zoneWeights = List.copyOf(zoneWeights);
+      zoneWeights.forEach(weight -> checkRange("nodes.zone_weights", weight, 1, 100));
+    }
+
+    /** Returns the name of the zone that has the weight at {@code zoneIndex}. */
+    public static String formatZone(int zoneIndex) {
+      return "zone-" + zoneIndex;
+    }
+
+    /**
+     * Returns the zone of a machine's node, or "" without {@link #zoneWeights}. Each node goes to
+     * the zone that is furthest below its weight, so any number of nodes has about the right
+     * proportions.
+     */
+    public String getZone(int nodeIndex) {
+      if (zoneWeights.isEmpty()) {
+        return "";
+      }
+      int totalWeight = zoneWeights.stream().mapToInt(Integer::intValue).sum();
+      int[] deficits = new int[zoneWeights.size()];
+      int zoneIndex = 0;
+      for (int index = 0; index <= nodeIndex % totalWeight; index++) {
+        Arrays.setAll(deficits, zone -> deficits[zone] + zoneWeights.get(zone));
+        zoneIndex = Ints.indexOf(deficits, Ints.max(deficits));
+        deficits[zoneIndex] -= totalWeight;
+      }
+      return formatZone(zoneIndex);
     }
   }
 
@@ -206,7 +239,7 @@ public record Profile(
     int minNodeCount = Math.min(nodes.count, Shards.OWNER_COUNT);
     int nodeCount = nodes.scaled ? scaleCount(nodes.count, factor, minNodeCount) : nodes.count;
     return new Profile(
-            new Nodes(nodeCount, nodes.scaled),
+            new Nodes(nodeCount, nodes.scaled, nodes.zoneWeights),
             new Records(
                 scaleCount(records.count, factor, Limits.MAX_RECORD_COUNT),
                 records.valueBytes,
@@ -237,7 +270,7 @@ public record Profile(
   /** Returns a copy with {@code nodeCount} nodes and the same workload. */
   public Profile withNodeCount(int nodeCount) {
     return new Profile(
-        new Nodes(nodeCount, nodes.scaled),
+        new Nodes(nodeCount, nodes.scaled, nodes.zoneWeights),
         records,
         clients,
         load,

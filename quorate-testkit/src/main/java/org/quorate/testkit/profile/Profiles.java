@@ -50,6 +50,7 @@ public final class Profiles {
           "regional",
           "regional-long",
           "aged-mass-kill",
+          "zone-loss",
           "one-node",
           "demo");
 
@@ -83,6 +84,9 @@ public final class Profiles {
       }
       if (tree.get("clients") instanceof ObjectNode clients) {
         clients.putIfAbsent("watched_record_count", clients.numberNode(0));
+      }
+      if (tree.get("nodes") instanceof ObjectNode nodes) {
+        nodes.putIfAbsent("zone_weights", nodes.arrayNode());
       }
       return MAPPER.treeToValue(tree, Profile.class);
     } catch (JsonProcessingException exception) {

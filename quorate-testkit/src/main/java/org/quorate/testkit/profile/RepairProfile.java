@@ -21,6 +21,9 @@ public record RepairProfile(double agedRateFraction, List<Outage> outages) {
     /** They are killed, and return with their disks. */
     @JsonProperty("kill")
     KILL,
+    /** Like {@link #KILL}, and every node of the first zone is a victim too. */
+    @JsonProperty("kill_zone")
+    KILL_ZONE,
     /** They are stopped, and continue. */
     @JsonProperty("pause")
     PAUSE,

@@ -1,5 +1,6 @@
 package org.quorate.testkit.workload;
 
+import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.history.Operation;
+import org.quorate.testkit.profile.Profile;
 import org.quorate.testkit.profile.RepairProfile;
 
 /** Applies one outage of a profile to this machine's nodes. No victim is spared. */
@@ -110,7 +112,7 @@ final class OutageDriver {
                       sample,
                       outage.kind() == RepairProfile.Kind.PARTITION,
                       OutageQuorums.computeQuorums(
-                          sample, routes, ownerStatuses, livePeers.values()),
+                          this::isVictim, routes, ownerStatuses, livePeers.values()),
                       new CompletableFuture<>());
               workload.outages().addEntry(entry);
               startOutage();
@@ -158,7 +160,9 @@ final class OutageDriver {
             (index, node) -> {
               Peer peer = peersByAddress.get(node.address());
               if (peer != null
-                  && (index < firstNodeCount || sample.containsPeer(peer.publicKey()))) {
+                  && (index < firstNodeCount
+                      || isLostZone(workload.profile().nodes().getZone(index))
+                      || sample.containsPeer(peer.publicKey()))) {
                 victimIndexes.add(index);
                 victims.add(peer);
               }
@@ -166,11 +170,26 @@ final class OutageDriver {
     measurements.addCount(name + ".nodes", victimIndexes.size());
   }
 
+  private boolean isLostZone(String zone) {
+    return outage.kind() == RepairProfile.Kind.KILL_ZONE
+        && zone.equals(Profile.Nodes.formatZone(0));
+  }
+
+  /** Only their statuses tell the zones of the nodes on other machines. */
+  private boolean isVictim(ByteString publicKey) {
+    return sample.containsPeer(publicKey)
+        || ownerStatuses.stream()
+            .anyMatch(
+                status ->
+                    isLostZone(status.getZone())
+                        && Peer.decode(status.getNode().getPeer()).publicKey().equals(publicKey));
+  }
+
   private void startOutage() {
     switch (outage.kind()) {
       case PARTITION -> nodes.setPartition(sample);
       case PAUSE -> victimIndexes.forEach(index -> nodes.setPaused(index, true));
-      case KILL, REPLACE -> victimIndexes.forEach(nodes::killNode);
+      case KILL, KILL_ZONE, REPLACE -> victimIndexes.forEach(nodes::killNode);
     }
   }
 
@@ -178,7 +197,7 @@ final class OutageDriver {
     switch (outage.kind()) {
       case PARTITION -> nodes.setPartition(PeerSample.EMPTY);
       case PAUSE -> victimIndexes.forEach(index -> nodes.setPaused(index, false));
-      case KILL -> victimIndexes.forEach(nodes::restartNode);
+      case KILL, KILL_ZONE -> victimIndexes.forEach(nodes::restartNode);
       case REPLACE -> victimIndexes.forEach(nodes::replaceNode);
     }
     if (outage.kind() == RepairProfile.Kind.PARTITION) {

@@ -18,7 +18,7 @@ record OutageQuorums(
     List<Long> shardsInSample, List<Long> shardsOutsideSample, List<ShardRoute> lostRoutes) {
   /** Updates the downloaded {@code routes} from {@code statuses}, which their owners have sent. */
   static OutageQuorums computeQuorums(
-      PeerSample sample,
+      Predicate<ByteString> isVictim,
       List<ShardRoute> routes,
       List<StatusReply> statuses,
       Collection<Peer> livePeers) {
@@ -34,9 +34,9 @@ record OutageQuorums(
     livePeers.forEach(peer -> silentKeys.remove(peer.publicKey()));
     List<ShardRoute> current = ClusterObserver.listCurrentRoutes(cache);
     Predicate<ShardRoute> isInside =
-        route -> hasQuorum(route, key -> !silentKeys.contains(key) && sample.containsPeer(key));
+        route -> hasQuorum(route, key -> !silentKeys.contains(key) && isVictim.test(key));
     Predicate<ShardRoute> isOutside =
-        route -> hasQuorum(route, key -> !silentKeys.contains(key) && !sample.containsPeer(key));
+        route -> hasQuorum(route, key -> !silentKeys.contains(key) && !isVictim.test(key));
     return new OutageQuorums(
         current.stream().filter(isInside).map(ShardRoute::getShard).toList(),
         current.stream().filter(isOutside).map(ShardRoute::getShard).toList(),
