@@ -47,12 +47,24 @@ final class NodeTestOptions {
           "For benchmarks: run with a node's invite that is issued from the given full invite.")
   private boolean issuesOwnCredential;
 
+  @Option(
+      names = "--issue-volunteer-credential",
+      description = "For tests: like --issue-own-credential, with a volunteer's invite.")
+  private boolean issuesVolunteerCredential;
+
   /** Returns the invite to run with in place of {@code given}. */
   @Nullable Invite selectInvite(@Nullable Invite given) {
-    checkArgument(given != null || !issuesOwnCredential, "--issue-own-credential needs --invite");
-    return given != null && issuesOwnCredential
+    boolean issuesCredential = issuesOwnCredential || issuesVolunteerCredential;
+    checkArgument(
+        given != null || !issuesCredential,
+        "--issue-own-credential and --issue-volunteer-credential need --invite");
+    return given != null && issuesCredential
         ? new CredentialIssuer(given)
-            .createNodeInvite("node-" + ProcessHandle.current().pid(), null)
+            .createNodeInvite(
+                "node-" + ProcessHandle.current().pid(),
+                /* lifetime= */ null,
+                /* zone= */ null,
+                issuesVolunteerCredential)
         : given;
   }
 

@@ -57,6 +57,13 @@ class FaultTestCommandTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void servesWhileZoneOrAllVolunteersAreDown(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    runFaultTest(directory, List.of("--nodes=6"), "KILL_ALL,KILL_ZONE,KILL_VOLUNTEERS");
+  }
+
+  @Test
   void rejectsClusterWithoutMinority() {
     CommandResult result = CommandResult.runCommand("fault-test", "--nodes=2");
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.api.TransactionRequest;
@@ -109,6 +110,12 @@ final class FaultInjector {
     switch (kind) {
       case KILL_MINORITY -> stopAndRestartNodes(minority, index -> {}, this::holdFault);
       case KILL_MAJORITY -> stopAndRestartNodes(majority, index -> {}, this::holdFault);
+      case KILL_ZONE ->
+          killNodes(
+              index ->
+                  FaultTestSettings.getZone(index)
+                      .equals(FaultTestSettings.getZone(minority.get(0))));
+      case KILL_VOLUNTEERS -> killNodes(settings::isVolunteer);
       case KILL_ALL -> killAllNodes();
       case KILL_ALL_AND_LOSE_DISKS -> {
         cluster.killAllNodes();
@@ -218,6 +225,10 @@ final class FaultInjector {
     applyToNodes(nodes, whileStopped);
     beforeRestart.run();
     applyToNodes(nodes, cluster::restartNode);
+  }
+
+  private void killNodes(Predicate<Integer> isVictim) throws IOException {
+    stopAndRestartNodes(allNodes.stream().filter(isVictim).toList(), index -> {}, this::holdFault);
   }
 
   private void toggleNodes(List<Integer> nodes, NodeAction start, NodeAction end)

@@ -45,7 +45,11 @@ public enum FaultKind {
   /** A minority of which one half is restored in place while the other half is cut off. */
   RESTORE_IN_PARTITION(false),
   /** An export under load, from which a second network is restored. */
-  RESTORE_EXPORT(false);
+  RESTORE_EXPORT(false),
+  /** SIGKILL and restart of every node in one of the three zones. */
+  KILL_ZONE(false),
+  /** SIGKILL and restart of every volunteer. */
+  KILL_VOLUNTEERS(false);
 
   private final boolean isOutage;
 

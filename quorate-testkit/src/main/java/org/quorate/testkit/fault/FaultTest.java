@@ -175,9 +175,14 @@ public final class FaultTest implements Closeable {
   }
 
   private NodeLauncher selectLauncher(int nodeIndex) {
-    return nodeIndex < settings.nodeCount() - 1
-        ? LAUNCHER
-        : LAUNCHER.withNodeArguments(List.of("--nodes=" + (1 + settings.siblingCount())));
+    List<String> arguments = new ArrayList<>();
+    if (settings.isVolunteer(nodeIndex)) {
+      arguments.add("--issue-volunteer-credential");
+    }
+    if (nodeIndex == settings.nodeCount() - 1) {
+      arguments.add("--nodes=" + (1 + settings.siblingCount()));
+    }
+    return LAUNCHER.withZone(FaultTestSettings.getZone(nodeIndex)).withNodeArguments(arguments);
   }
 
   private URI startGateway(ClusterLayout layout) throws IOException {

@@ -46,4 +46,14 @@ public record FaultTestSettings(
   int getMinoritySize() {
     return (Math.min(nodeCount, Shards.OWNER_COUNT) - 1) / 2;
   }
+
+  /** Returns the zone of a node. The nodes take three zones in turn. */
+  static String getZone(int nodeIndex) {
+    return "zone-" + nodeIndex % 3;
+  }
+
+  /** Returns whether a node is a volunteer. Just under half of the nodes are. */
+  boolean isVolunteer(int nodeIndex) {
+    return nodeIndex > nodeCount / 2;
+  }
 }

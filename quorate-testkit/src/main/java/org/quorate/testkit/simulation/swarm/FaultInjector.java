@@ -113,7 +113,9 @@ final class FaultInjector implements MessageObserver {
                     configuration.getAwaitsOwners() ? 3 : configuration.getRoute().getOwnersCount())
             .max()
             .orElseThrow();
-    cluster.addNodes(Math.max(0, Math.min(ownerCount, 3) - cluster.countRunningMachines()));
+    while (cluster.computeOwnerCount() < Math.min(ownerCount, 3)) {
+      cluster.addNode();
+    }
   }
 
   /** Returns whether a stopped fault still has an effect that only time ends. */

@@ -16,6 +16,7 @@ import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.check.CheckReport;
 import org.quorate.testkit.history.check.Unchecked;
 import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.runtime.SimulationFailure;
 
 /** One seed: a workload under faults, then the checks of progress and of the history. */
@@ -180,6 +181,12 @@ public final class RandomRun {
     cluster.getNetwork().addObserver(lockGrants);
     cluster.getNetwork().addObserver(forkedLocks);
     cluster.setCpuSlowdowns(plan.cpuSlowdowns());
+    PlacementCheck placement = new PlacementCheck(cluster);
+    if (extensions.zoneCount() > 0) {
+      Choices choices = new Choices(cluster.createRandom());
+      cluster.setNodeSetup(node -> drawPlacement(choices, node));
+      cluster.getNetwork().addObserver(placement);
+    }
     addMachines();
     if (plan.settlesFirst()) {
       cluster.waitUntilSettled();
@@ -260,6 +267,9 @@ public final class RandomRun {
     checkProgress(progress::checkCommits);
     progress.checkOldClients();
     cluster.waitUntilSettled();
+    if (extensions.zoneCount() > 0) {
+      placement.waitUntilSpread();
+    }
     // Every fork has stopped by now.
     rollbacks.checkServingRoutes();
     cluster.startAgreementChecks();
@@ -289,6 +299,16 @@ public final class RandomRun {
     order.checkFinalState();
     if (changes != null) {
       changes.catchUp();
+    }
+  }
+
+  private void drawPlacement(Choices choices, SimulatedNode node) {
+    node.setZone("zone-" + choices.drawInteger(1, extensions.zoneCount()));
+    counters.increment("nodes_with_named_zone");
+    // Without two other nodes, the network would never have three owners.
+    if (cluster.getNodes().size() > 2 && choices.drawChance(extensions.volunteerFraction())) {
+      node.markAsVolunteer();
+      counters.increment("volunteers_drawn");
     }
   }
 

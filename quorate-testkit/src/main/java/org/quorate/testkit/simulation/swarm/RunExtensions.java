@@ -12,10 +12,20 @@ import java.util.SplittableRandom;
  * @param siblingCounts the siblings of each initial node; empty if no machine has any
  * @param hasHolds whether members compete for records under the right {@code own}
  * @param hasRevocations whether an operator revokes running members
+ * @param zoneCount the named zones among which the nodes are drawn, or 0
+ * @param volunteerFraction the probability that a node after the first two is a volunteer
  */
-record RunExtensions(List<Integer> siblingCounts, boolean hasHolds, boolean hasRevocations) {
+record RunExtensions(
+    List<Integer> siblingCounts,
+    boolean hasHolds,
+    boolean hasRevocations,
+    int zoneCount,
+    double volunteerFraction) {
   /** Lower seeds have no extension, because tests and mutations depend on their histories. */
   static final long FIRST_EXTENDED_SEED = 1_001;
+
+  /** For the same reason, lower seeds have neither zones nor volunteers. */
+  static final long FIRST_ZONED_SEED = 1_101;
 
   private static final int MAX_MACHINE_COUNT = 7;
 
@@ -24,14 +34,26 @@ record RunExtensions(List<Integer> siblingCounts, boolean hasHolds, boolean hasR
 
   static RunExtensions drawExtensions(long seed, RunPlan plan) {
     if (seed < FIRST_EXTENDED_SEED) {
-      return new RunExtensions(List.of(), /* hasHolds= */ false, /* hasRevocations= */ false);
+      return new RunExtensions(
+          List.of(),
+          /* hasHolds= */ false,
+          /* hasRevocations= */ false,
+          /* zoneCount= */ 0,
+          /* volunteerFraction= */ 0);
     }
     Choices choices = new Choices(new Random(new SplittableRandom(~seed).nextLong()));
     boolean hasSiblings = choices.drawChance(0.4) && plan.nodeCount() <= MAX_MACHINE_COUNT;
+    List<Integer> siblingCounts =
+        hasSiblings ? drawSiblingCounts(choices, plan.nodeCount()) : List.of();
+    boolean hasHolds = choices.drawChance(hasSiblings ? 0.6 : 0.2);
+    boolean hasRevocations = choices.drawChance(0.3);
+    boolean hasZones = seed >= FIRST_ZONED_SEED && choices.drawChance(0.4);
     return new RunExtensions(
-        hasSiblings ? drawSiblingCounts(choices, plan.nodeCount()) : List.of(),
-        choices.drawChance(hasSiblings ? 0.6 : 0.2),
-        choices.drawChance(0.3));
+        siblingCounts,
+        hasHolds,
+        hasRevocations,
+        hasZones ? choices.drawInteger(2, 5) : 0,
+        hasZones ? choices.drawElement(List.of(0.0, 0.3, 0.7)) : 0);
   }
 
   private static List<Integer> drawSiblingCounts(Choices choices, int machineCount) {

@@ -33,6 +33,14 @@ class RandomExtensionTest {
     verifySeeds(RunExtensions::hasRevocations, "revocations_spread");
   }
 
+  @Test
+  void givesNeitherZoneNorVolunteersMajority() {
+    verifySeeds(
+        extensions -> extensions.volunteerFraction() > 0,
+        "nodes_with_named_zone",
+        "volunteers_drawn");
+  }
+
   private static void verifySeeds(Predicate<RunExtensions> isSelected, String... expectedCounters) {
     List<RunResult> results =
         LongStream.iterate(FIRST_SEED, seed -> seed + 1)
