@@ -24,4 +24,4 @@ At 32 kbit/s the minimum windows for the first pieces alone send over three time
 
 **What remains.** Up to three windows of pieces are in the transport before the first one times out. The fix to try is one congestion window for all connections of a host.
 
-**Tests.** `LargeValueScenarioTest`: `commitsLargestTransactionOverUplinkOf200Kilobits`, and the expected failure `commitsLargestTransactionOverUplinkOf32Kilobits`.
+**Tests.** `LargeValueScenarioTest`: `commitsLargestTransactionOverCongestedUplink`, and the expected failure `commitsLargestTransactionOverUplinkOf32Kilobits`.

@@ -69,10 +69,11 @@ final class LargeValueScenarioTest extends Scenario {
     verifyRecords(Maps.transformValues(values, value -> createValue(1, value)));
   }
 
-  /** The minimum windows of the connections to 7 owners together exceed this uplink. */
-  @Test
-  void commitsLargestTransactionOverUplinkOf200Kilobits() {
-    assertCommitted(startSlowUpload(ONE_MEGABIT_BYTES / 5));
+  /** The minimum windows of the connections to 7 owners together exceed these uplinks. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 167})
+  void commitsLargestTransactionOverCongestedUplink(int kilobitsPerSecond) {
+    assertCommitted(startSlowUpload(ONE_MEGABIT_BYTES * kilobitsPerSecond / 1_000));
   }
 
   @Test

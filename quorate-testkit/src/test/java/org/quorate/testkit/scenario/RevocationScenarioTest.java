@@ -252,13 +252,23 @@ class RevocationScenarioTest extends Scenario {
     IntStream.range(0, 16).forEach(index -> startReadLoop(addClient()));
     runSeconds(5);
     nodeC.crash();
+    // A lookup that happens to reach the other node would also renew the digest.
+    dropMessages(
+        Messages.matchMessage(message -> message.getFindPeersRequest().getMaxPeerCount() > 0));
     List<Envelope> catchUpReplies =
         watchMessages(
             Messages.matchMessage(message -> message.getFindPeersReply().getIsCatchingUp()));
 
-    for (int index = 0; index < 60; index++) {
-      member.startSnapshot(List.of(KEY));
-      runSeconds(2);
+    // A node pings at the first exchange, at most 15 s apart, at which its digest is 16 s old.
+    for (int period = 0; period < 3; period++) {
+      List<Envelope> replies = watchMessages(Messages.matchMessage(Message::hasFindPeersReply));
+      for (int index = 0; index < 20; index++) {
+        member.startSnapshot(List.of(KEY));
+        runSeconds(2);
+      }
+      assertThat(replies)
+          .extracting(Envelope::recipient)
+          .contains(nodeA.getHost(), nodeB.getHost());
     }
 
     assertThat(catchUpReplies).isEmpty();
