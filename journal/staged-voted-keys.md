@@ -74,12 +74,12 @@ A *credit lock* is a shared lock with a claim and no change. A credit has no gua
 | Readers | The lock holds every read at or above `Lock.timestamp`. It is never provisional. | `CreditLockIsProvisional` |
 | Other updates | `describeSharedLocks` lists it, whatever its timestamp, until it has its change. The lock has no offer, so it raises no other timestamp. | `ClaimsOmitCreditLock`, `ClaimsOmitLaterCredit` |
 | Exclusive locks | They wait for it, or have it as a predecessor, like any shared lock. | |
-| Round 2 | An `UPGRADE` with an `add` within the claim. Every owner acknowledges it unless a break register blocks it, and sets `max_timestamp` to `t`. | `WriteOmitsTimestamp` |
-| Outcome | It has no `base_version`, so the credit is always folded. | |
+| Round 2 | An `UPGRADE` with an `add` that equals the claim. Every owner acknowledges it unless a break register blocks it, and sets `max_timestamp` to `t`. | `WriteOmitsTimestamp` |
+| Outcome | It has no `base_version`, so the credit is always folded. An owner that has missed round 2 takes the amount from the claim; otherwise it would hold the very fold that it waits for. | |
 | Prepared | The lock has its change, or the stored record's **timestamp** is at least `t`; and no break register blocks it. | `LaterVersionProvesCommit` fails |
 | Break | As for a read lock, which also stops a late write. `BROKEN` carries the highest timestamp of the promised records, and means `ABANDON` only below `t`. | |
 
-If the function changes the amount beyond the claim, or the lock has no quorum, the key is voted, and that vote replaces the lock.
+If the function changes the amount, or the lock has no quorum, the key is voted, and that vote replaces the lock.
 
 **The order against real time** is that of today's `add`. The attempt holds all its locks before it chooses `t`, and every exclusive
 lock on the account waits for its outcome. Two transactions with a key in common follow real time, which the model checks. Two credits commute, so

@@ -120,12 +120,12 @@ Vote(a, r) ==
 
 ---- (* Outcomes and folds *)
 
-(* An owner with only the credit's claim keeps it until it has the folded record. *)
+(* A credit equals its claim, so an owner that has missed round 2 can commit it too. *)
 LearnOutcome(a, r) ==
   /\ a \in GetHolders(rows[r])
   /\ \/ /\ attempts[a].phase = "abandoned" \/ (a \in Committed /\ attempts[a].timestamp <= rows[r].record.timestamp)
         /\ rows' = [rows EXCEPT ![r].locks[a] = NoLock]
-     \/ /\ a \in Committed /\ (rows[r].locks[a].max > 0 \/ Weakening = "WriteOmitsTimestamp")
+     \/ /\ a \in Committed
         /\ rows' = [rows EXCEPT ![r] = PruneLocks([@ EXCEPT !.locks[a] =
                       [min |-> attempts[a].timestamp, max |-> attempts[a].timestamp, grant |-> 0, committed |-> TRUE]])]
   /\ UNCHANGED <<attempts, reader, records>>
