@@ -44,7 +44,7 @@ def main() -> None:
         if arguments.all_simulated:
             tests += [Test(entry, "") for entry in build.test_classes if entry.is_simulated]
         with TestQueue(build, arguments.jobs or CORE_COUNT, arguments.jobs or 1, options) as queue:
-            futures = queue.submit_tests(tests)
+            futures, _ = queue.submit_jobs(tests, mutants=[])
             failed_tests = report_results(futures)
     except (BuildError, ServerError) as error:
         sys.exit(str(error))

@@ -24,6 +24,7 @@ FRAMEWORK_FRAMES = ("\tat org.junit.", "\tat java.base/", "\tat TestServer.")
 class Mutant:
     """Another text for a production file, and the test to run on it."""
 
+    label: str
     source: Path
     text: str
     test: Test
@@ -74,24 +75,21 @@ class TestQueue:
             executor.shutdown(wait=False, cancel_futures=True)
         self._resources.close()
 
-    def submit_tests(self, tests: list[Test]) -> dict[Future[TestResult], Test]:
-        """Queues tests, slow ones first. Each method of a simulated class is a job of its own."""
-        jobs = [job for test in tests for job in self._split_test(test)]
-        return {
-            self._get_executor(job).submit(self._run_test, job): job
-            for job in sorted(jobs, key=lambda job: job not in self._slow_tests)
-        }
-
-    def submit_mutants(self, mutants: list[Mutant]) -> list[Future[TestResult]]:
-        """Queues mutants, those of slow tests first, and returns their futures in the given order."""
-        entries = sorted(
-            enumerate(mutants), key=lambda entry: entry[1].test not in self._slow_tests
-        )
-        futures = {
-            index: self._get_executor(mutant.test).submit(self._run_mutant, mutant)
-            for index, mutant in entries
-        }
-        return [futures[index] for index in range(len(mutants))]
+    def submit_jobs(
+        self, tests: list[Test], mutants: list[Mutant]
+    ) -> tuple[dict[Future[TestResult], Test], dict[Future[TestResult], Mutant]]:
+        """Queues the slow tests and their mutants, and then the others, so that none ends late."""
+        jobs = self._split_tests(tests)
+        tests_by_future, mutants_by_future = {}, {}
+        for is_slow in (True, False):
+            for test in jobs:
+                if (test in self._slow_tests) == is_slow:
+                    tests_by_future[self._get_executor(test).submit(self._run_test, test)] = test
+            for mutant in mutants:
+                if (mutant.test in self._slow_tests) == is_slow:
+                    future = self._get_executor(mutant.test).submit(self._run_mutant, mutant)
+                    mutants_by_future[future] = mutant
+        return tests_by_future, mutants_by_future
 
     def _get_executor(self, test: Test) -> ThreadPoolExecutor:
         return self._executors[test.test_class.is_simulated]
@@ -104,12 +102,15 @@ class TestQueue:
         command = ["nice", "java", *self._shared_options, *options, *self._java_options]
         return TestServer(command, self._get_class_path(module), module)
 
-    def _split_test(self, test: Test) -> list[Test]:
-        if not test.test_class.is_simulated:
-            return [test]
-        is_slow_by_method = self._test_server.list_methods(test)
-        self._slow_tests |= {method for method, is_slow in is_slow_by_method.items() if is_slow}
-        return list(is_slow_by_method)
+    def _split_tests(self, tests: list[Test]) -> list[Test]:
+        """Returns tests with each simulated one replaced by its methods, and notes the slow ones."""
+        jobs = [test for test in tests if not test.test_class.is_simulated]
+        for test in tests:
+            if test.test_class.is_simulated:
+                is_slow_by_method = self._test_server.list_methods(test)
+                self._slow_tests |= {job for job, is_slow in is_slow_by_method.items() if is_slow}
+                jobs += is_slow_by_method
+        return list(dict.fromkeys(jobs))
 
     def _run_test(self, test: Test) -> TestResult:
         if test.test_class.is_simulated:
@@ -137,7 +138,7 @@ class TestQueue:
 def report_results(tests_by_future: dict[Future[TestResult], Test]) -> list[Test]:
     """Prints each failure and each class's totals as they arrive, and returns the failed tests."""
     failed_tests = []
-    results: dict[TestClass, list[TestResult]] = defaultdict(list)
+    results: dict[TestClass, dict[Test, TestResult]] = defaultdict(dict)
     job_counts = Counter(test.test_class for test in tests_by_future.values())
     for future in as_completed(tests_by_future):
         test = tests_by_future[future]
@@ -151,19 +152,21 @@ def report_results(tests_by_future: dict[Future[TestResult], Test]) -> list[Test
             print(f"failure in {test.test_class.source.stem}#{case_name}", *lines, sep="\n")
         if result.failures:
             failed_tests.append(test)
-        results[test.test_class].append(result)
+        results[test.test_class][test] = result
         if len(results[test.test_class]) == job_counts[test.test_class]:
             print_totals(test.test_class, results[test.test_class])
     return failed_tests
 
 
-def print_totals(test_class: TestClass, results: list[TestResult]) -> None:
+def print_totals(test_class: TestClass, results_by_test: dict[Test, TestResult]) -> None:
     """Prints one line for the jobs of a class."""
+    results = results_by_test.values()
     failure_count = sum(len(result.failures) for result in results)
-    seconds = [result.seconds for result in results]
+    slowest, slowest_result = max(results_by_test.items(), key=lambda entry: entry[1].seconds)
     print(
         f"{'FAILED' if failure_count else 'passed'} {test_class.source.stem}:",
         f"Tests run: {sum(result.case_count for result in results)}, Failures: {failure_count},",
-        f"{sum(seconds):.1f} s, longest job {max(seconds):.1f} s",
+        f"{sum(result.seconds for result in results):.1f} s"
+        + (f", {slowest_result.seconds:.1f} s in {slowest.method_pattern}" * (len(results) > 1)),
         flush=True,
     )

@@ -39,6 +39,11 @@ class Mutation:
     source: str
     edits: list[list[str]]
 
+    def list_names(self) -> set[str]:
+        """Returns the command-line names that select this mutation."""
+        test_class, source_class = self.test.partition("#")[0], Path(self.source).stem
+        return {self.area, self.rule, self.test, test_class, source_class}
+
 
 def select_changed(mutations: list[Mutation], revision: str) -> list[Mutation]:
     """Returns the mutations whose source, test class or TOML file differs from revision.
@@ -86,7 +91,8 @@ def create_mutant(build: IncrementalBuild, mutation: Mutation) -> Mutant:
     test = Test(build.find_test_class(class_name), method_name)
     if f" {method_name}(" not in test.test_class.source.read_text():
         raise CheckError(f"no such test: {mutation.test}")
-    return Mutant(sources[0], apply_edits(sources[0].read_text(), mutation.edits), test)
+    label = f"{mutation.rule}: {mutation.description} ({mutation.area}.toml)"
+    return Mutant(label, sources[0], apply_edits(sources[0].read_text(), mutation.edits), test)
 
 
 def create_mutants(build: IncrementalBuild, mutations: list[Mutation]) -> list[Mutant]:
@@ -103,27 +109,26 @@ def create_mutants(build: IncrementalBuild, mutations: list[Mutation]) -> list[M
     return mutants
 
 
-def describe_kill(mutation: Mutation, result: TestResult) -> str:
+def describe_kill(test: Test, result: TestResult) -> str:
     """Returns the failure that kills a mutant, or raises CheckError."""
     if not result.failures:
-        raise CheckError(f"survived {mutation.test}")
+        raise CheckError(f"survived {test}")
     for case_name, trace in result.failures:
         if not trace.startswith(TIMEOUT_TYPE):
             message = trace.partition("\n\tat ")[0].split(": ", 1)[-1]
             return " ".join(f"{case_name}: {message}".split())[:MAX_FAILURE_LENGTH]
-    raise CheckError(f"{mutation.test} timed out, which shows nothing")
+    raise CheckError(f"{test} timed out, which shows nothing")
 
 
-def report_mutation(mutation: Mutation, future: Future[TestResult]) -> str | None:
+def report_mutant(mutant: Mutant, future: Future[TestResult]) -> str | None:
     """Prints the result of one mutation, and returns that text unless its test failed."""
-    label = f"{mutation.rule}: {mutation.description}"
     try:
         result = future.result()
-        failure = describe_kill(mutation, result)
-        print(f"killed  {label} ({result.seconds:.1f} s)\n        {failure}", flush=True)
+        failure = describe_kill(mutant.test, result)
+        print(f"killed  {mutant.label} ({result.seconds:.1f} s)\n        {failure}", flush=True)
         return None
     except (CheckError, ServerError) as error:
-        text = f"FAILED  {label} ({mutation.area}.toml)\n        {error}"
+        text = f"FAILED  {mutant.label}\n        {error}"
         print(text, flush=True)
         return text
 
@@ -137,19 +142,16 @@ def select_unmutated_tests(mutants: list[Mutant], whole_classes: list[TestClass]
     return [Test(entry, "|".join(sorted(names))) for entry, names in method_names.items()]
 
 
-def check_mutations(
-    queue: TestQueue, mutations: list[Mutation], mutants: list[Mutant], tests: list[Test]
-) -> None:
+def check_mutants(queue: TestQueue, mutants: list[Mutant], tests: list[Test]) -> None:
     """Raises CheckError unless tests pass on the tree, and each mutant fails its test."""
-    test_futures = queue.submit_tests(tests)
-    mutations_by_future = dict(zip(queue.submit_mutants(mutants), mutations))
-    failed_tests = report_results(test_futures)
+    tests_by_future, mutants_by_future = queue.submit_jobs(tests, mutants)
+    failed_tests = report_results(tests_by_future)
     errors = [
         error
-        for future in as_completed(mutations_by_future)
-        if (error := report_mutation(mutations_by_future[future], future))
+        for future in as_completed(mutants_by_future)
+        if (error := report_mutant(mutants_by_future[future], future))
     ]
-    summary = f"{len(mutations) - len(errors)} of {len(mutations)} mutations killed"
+    summary = f"{len(mutants) - len(errors)} of {len(mutants)} mutations killed"
     errors += [f"FAILED  with no mutation: {test}" for test in failed_tests]
     if errors:
         raise CheckError("\n".join([*errors, summary]))
@@ -159,7 +161,9 @@ def check_mutations(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "names", nargs="*", help="areas or rules, such as restart or R7 (default: all)"
+        "names",
+        nargs="*",
+        help="areas, rules, mutated classes, or tests as CLASS or CLASS#METHOD (default: all)",
     )
     parser.add_argument(
         "--jobs",
@@ -185,11 +189,11 @@ def main() -> None:
         for path in sorted((ROOT / "mutations").glob("*.toml"))
         for entry in tomllib.loads(path.read_text())["mutation"]
     ]
-    known_names = {name for mutation in mutations for name in (mutation.area, mutation.rule)}
+    known_names = {name for mutation in mutations for name in mutation.list_names()}
     names = set(arguments.names) or known_names
     if not names <= known_names:
-        parser.error(f"names must be among {sorted(known_names)}, got {arguments.names}")
-    mutations = [mutation for mutation in mutations if names & {mutation.area, mutation.rule}]
+        parser.error(f"no mutation has the names {sorted(names - known_names)}; see --list")
+    mutations = [mutation for mutation in mutations if names & mutation.list_names()]
     try:
         if arguments.changed:
             mutations = select_changed(mutations, arguments.changed)
@@ -207,7 +211,7 @@ def main() -> None:
         )
         process_job_count = min((arguments.jobs + 1) // 2, MAX_PROCESS_JOB_COUNT)
         with TestQueue(build, arguments.jobs, process_job_count) as queue:
-            check_mutations(queue, mutations, mutants, tests)
+            check_mutants(queue, mutants, tests)
     except (BuildError, CheckError, ServerError) as error:
         sys.exit(str(error))
 
