@@ -73,6 +73,9 @@ class IncrementalBuild:
         for module in self.modules:
             directory = module / "src/test/java"
             simulated = {path for pattern in patterns for path in directory.glob(pattern)}
+            for path in simulated:
+                if "net.jqwik" in path.read_text():
+                    raise BuildError(f"{path.name} shares its JVM, but jqwik is not thread-safe")
             for path in sorted(directory.rglob("*.java")):
                 name = ".".join(path.relative_to(directory).with_suffix("").parts)
                 classes.append(TestClass(module, path, name, path in simulated))
