@@ -9,7 +9,7 @@ the loss of a zone with 27% of 200 nodes took the quorum of 7 of 85 shards, and 
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| How are the limits met? | Greedily by distance; if that fails, with the current owners first, and then with the volunteers last | Distance alone misses solutions, because close volunteers take the slots of the zone that has the servers. Backtracking is exponential exactly when no solution exists. `OwnerSelectionTest` compares with every subset on 3,000 networks |
+| How are the limits met? | Greedily by distance; if that fails, with the current owners first, and then with the volunteers last | Distance alone misses solutions, because close volunteers take the slots of the zone that has the servers. Backtracking is exponential exactly when no solution exists. `OwnerSelectionTest` compares with every subset on 5,000 networks |
 | Is the limit on volunteers hard? | Yes: a shard stays small, or keeps a failed server | If volunteers replace a rebooting server and then go to sleep, its return restores nothing |
 | Does a shard stay small for a zone's sake? | No. `status` names the zone | The number of owners would depend on the order in which the nodes start |
 | Zones or newcomers first? | Newcomers, unless they are servers in named zones | Zones first would force new laptops, each with its own address range, into a majority |

@@ -1,5 +1,6 @@
 package org.quorate.testkit.workload;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.Set;
@@ -40,7 +41,7 @@ final class CallGrants {
     return ownerKeys.isEmpty();
   }
 
-  synchronized boolean isKnownOnlyTo(PeerSample sample) {
-    return !isEmpty() && ownerKeys.stream().allMatch(sample::containsPeer);
+  synchronized boolean isKnownOnlyTo(Predicate<ByteString> isVictim) {
+    return !isEmpty() && ownerKeys.stream().allMatch(isVictim);
   }
 }

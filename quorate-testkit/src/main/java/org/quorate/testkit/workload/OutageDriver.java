@@ -1,5 +1,6 @@
 package org.quorate.testkit.workload;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -105,14 +106,11 @@ final class OutageDriver {
             unused -> {
               Map<InetSocketAddress, Peer> livePeers = findLivePeers();
               selectVictims(share.index() == 0 ? outage.nodeCount() : 0, livePeers);
-              OutageLog.Entry entry =
-                  new OutageLog.Entry(
-                      name,
-                      interval,
-                      sample,
+              Predicate<ByteString> isVictim = createVictimFilter();
+ OutageLog.Entry entry = new OutageLog.Entry( name, interval, isVictim,
                       outage.kind() == RepairProfile.Kind.PARTITION,
                       OutageQuorums.computeQuorums(
-                          this::isVictim, routes, ownerStatuses, livePeers.values()),
+                          isVictim, routes, ownerStatuses, livePeers.values()),
                       new CompletableFuture<>());
               workload.outages().addEntry(entry);
               startOutage();
@@ -176,13 +174,18 @@ final class OutageDriver {
   }
 
   /** Only their statuses tell the zones of the nodes on other machines. */
-  private boolean isVictim(ByteString publicKey) {
-    return sample.containsPeer(publicKey)
-        || ownerStatuses.stream()
-            .anyMatch(
-                status ->
-                    isLostZone(status.getZone())
-                        && Peer.decode(status.getNode().getPeer()).publicKey().equals(publicKey));
+  private Predicate<ByteString> createVictimFilter() {
+    if (outage.kind() != RepairProfile.Kind.KILL_ZONE) {
+      return sample::containsPeer;
+    }
+    Set<ByteString> keys = new HashSet<>();
+    victims.forEach(victim -> keys.add(victim.publicKey()));
+    for (StatusReply status : ownerStatuses) {
+      if (isLostZone(status.getZone())) {
+        keys.add(Peer.decode(status.getNode().getPeer()).publicKey());
+      }
+    }
+    return key -> keys.contains(key) || sample.containsPeer(key);
   }
 
   private void startOutage() {

@@ -1,5 +1,6 @@
 package org.quorate.testkit.workload;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import org.quorate.testkit.profile.Profile;
 /** The outages of a run so far, and the clients that they can cut off. Thread-safe. */
 public final class OutageLog {
   /**
-   * An outage of {@code sample}, whose members keep running only if it is a partition.
+   * An outage, whose victims keep running only if it is a partition.
    *
    * @param interval as planned
    * @param endMicros when the victims on this machine answer again
@@ -23,12 +24,11 @@ public final class OutageLog {
   record Entry(
       String name,
       Interval interval,
-      PeerSample sample,
-      boolean isPartition,
+      Predicate<ByteString> isVictim, boolean isPartition,
       OutageQuorums quorums,
       CompletableFuture<Long> endMicros) {
     boolean cutsOffClient(ByteString clientKey) {
-      return isPartition && sample.containsPeer(clientKey);
+      return isPartition && isVictim.test(clientKey);
     }
 
     private boolean reachesQuorum(ByteString clientKey, String key) {

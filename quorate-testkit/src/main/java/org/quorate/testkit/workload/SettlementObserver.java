@@ -167,7 +167,7 @@ final class SettlementObserver {
 
     private boolean isKnownOnlyToVictims(OutageLog.Entry outage) {
       long leadMicros = outage.interval().startMicros() - silentMicros;
-      return Math.abs(leadMicros) < MAX_REPORT_MICROS && grants.isKnownOnlyTo(outage.sample());
+      return Math.abs(leadMicros) < MAX_REPORT_MICROS && grants.isKnownOnlyTo(outage.isVictim());
     }
 
     /** Resolving the ID now would hide whether it settles by itself once {@code outage} is over. */

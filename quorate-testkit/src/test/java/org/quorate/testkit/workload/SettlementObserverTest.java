@@ -115,7 +115,7 @@ class SettlementObserverTest {
             transaction -> transaction.read(KEYS, records -> {}, () -> {}),
             result -> {});
     waitMillis(2_000);
-    assertThat(grants.isKnownOnlyTo(victims)).isTrue();
+    assertThat(grants.isKnownOnlyTo(victims::containsPeer)).isTrue();
     client.getProcess().suspend();
     call.finishWithoutResult();
     return call;
@@ -126,8 +126,7 @@ class SettlementObserverTest {
     OutageLog.Entry entry =
         new OutageLog.Entry(
             "partition",
-            new Interval(startMicros, startMicros + 45_000_000),
-            victims,
+            new Interval(startMicros, startMicros + 45_000_000), victims::containsPeer,
             /* isPartition= */ true,
             new OutageQuorums(List.of(), List.of(), List.of()),
             new CompletableFuture<>());

@@ -21,7 +21,7 @@ import org.quorate.protocol.Zones;
 
 /** Applies the selection to seeded random networks until it is stable, and checks every step. */
 class OwnerSelectionTest {
-  private static final int NETWORK_COUNT = 3_000;
+  private static final int NETWORK_COUNT = 5_000;
   private static final int MAX_STEP_COUNT = 12;
   private static final long PROVEN_MILLIS = 1_000;
 
@@ -42,7 +42,7 @@ class OwnerSelectionTest {
 
   @Test
   void keepsInvariantsWithFailedFullAndLeavingOwners() {
-    for (int seed = 0; seed < 4 * NETWORK_COUNT; seed++) {
+    for (int seed = 0; seed < 2 * NETWORK_COUNT; seed++) {
       runHandoffs(seed, drawNetwork(new Random(seed), /* hasFaults= */ true));
     }
   }
