@@ -131,6 +131,8 @@ export interface NetworkStatus {
   /** Whether the loss of all volunteers would cost a shard its quorum. */
   readonly depends_on_volunteers: boolean;
   readonly shards_without_quorum: readonly string[];
+  /** The shards of which too few owners were asked in time. */
+  readonly unknown_shards: readonly string[];
   readonly shards: readonly ShardStatus[];
   readonly nodes: readonly NodeStatus[];
 }

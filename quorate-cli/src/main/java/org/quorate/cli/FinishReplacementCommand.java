@@ -43,7 +43,7 @@ final class FinishReplacementCommand extends ClientCommand {
   }
 
   private static List<Peer> findOldNodes(QuorateClient client, int secretNumber) {
-    return client.getNetworkStatus().nodes().stream()
+    return client.getOperatorCalls().getStatusOfAllNodes().nodes().stream()
         .filter(node -> node.reply() != null && node.reply().getSecretNumber() < secretNumber)
         .map(NodeStatus::peer)
         .toList();

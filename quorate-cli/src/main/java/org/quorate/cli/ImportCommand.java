@@ -148,7 +148,7 @@ final class ImportCommand extends ClientCommand {
           "the skipped keys have other values or are deleted; --overwrite replaces them, and so undoes any commit to them since the export");
     }
     if (input.hasOnlySelections()) {
-      if (!client.getNetworkStatus().findClosedConfigurations().isEmpty()) {
+      if (!client.getOperatorCalls().getStatusOfAllNodes().findClosedConfigurations().isEmpty()) {
         printError(
             "this is not a full export, so closed shards stay closed; run 'quorate recover --invite FILE --open' once they are loaded");
       }

@@ -39,7 +39,7 @@ final class ShardOpening {
       String exportedId = ExportOrigin.findNetworkId(export.network());
       checkArgument(
           networkId.equals(exportedId)
-              || client.getNetworkStatus().findClosedConfigurations().stream()
+              || client.getOperatorCalls().getStatusOfAllNodes().findClosedConfigurations().stream()
                   .noneMatch(Configuration::getAwaitsImport),
           "nothing was imported: the export %s, but network %s has shards that await its own export; to load this one, pass --keep-closed, and then run 'quorate recover --invite FILE --open'",
           exportedId == null ? "names no network" : "is of network " + exportedId,
@@ -57,7 +57,7 @@ final class ShardOpening {
 
   /** Returns the highest generation of epochs in the network. Each revival starts a higher one. */
   static long findLatestGeneration(QuorateClient client) {
-    return client.getNetworkStatus().listKnownRoutes().stream()
+    return client.getOperatorCalls().getStatusOfAllNodes().listKnownRoutes().stream()
         .mapToLong(route -> Epochs.getGeneration(route.getEpoch()))
         .max()
         .orElse(0);
@@ -87,7 +87,7 @@ final class ShardOpening {
     Set<String> openedShards = new TreeSet<>();
     Set<Long> reportedShards = new HashSet<>();
     while (true) {
-      NetworkStatus status = client.getNetworkStatus();
+      NetworkStatus status = client.getOperatorCalls().getStatusOfAllNodes();
       List<Configuration> closed =
           status.findClosedConfigurations().stream().filter(isSelected).toList();
       status.nodes().stream()

@@ -67,7 +67,7 @@ record ShardRevival(
   void reviveShards(Invite invite, Duration waitDuration) throws IOException {
     try (QuorateClient client = QuorateClient.connect(invite)) {
       List<RevivalPlan> plans = waitForStablePlans(client, waitDuration);
-      NetworkStatus status = client.getNetworkStatus();
+      NetworkStatus status = client.getOperatorCalls().getStatusOfAllNodes();
       List<String> failures = new ArrayList<>();
       if (keptBranch == null
           && status.findConflictingBranches().stream()
@@ -107,7 +107,7 @@ record ShardRevival(
         LongPredicate isApproved =
             shard -> mergedShards.contains(shard) || closedShards.contains(shard);
         failures.addAll(settleShards(client, mergedShards, isApproved));
-        if (awaitsAdoptionCheck(client.getNetworkStatus())) {
+        if (awaitsAdoptionCheck(client.getOperatorCalls().getStatusOfAllNodes())) {
           output.println(ADOPTION_CHECK);
         }
       }
@@ -186,7 +186,7 @@ record ShardRevival(
     }
     output.println(LOSSES);
     output.println(
-        RevocationAdvice.formatAdvice(client.getNetworkStatus().findLatestRevocationMillis()));
+        RevocationAdvice.formatAdvice(client.getOperatorCalls().getStatusOfAllNodes().findLatestRevocationMillis()));
     List<RevivalPlan> approved = new ArrayList<>();
     for (RevivalPlan plan : plans) {
       if (createsEmpty || !plan.survivors().isEmpty()) {
@@ -257,7 +257,7 @@ record ShardRevival(
 
   /** An owner of another wire version looks lost, although it may be serving clients. */
   private static NetworkStatus collectStatus(QuorateClient client) throws IOException {
-    NetworkStatus status = client.getNetworkStatus();
+    NetworkStatus status = client.getOperatorCalls().getStatusOfAllNodes();
     String mismatch = client.getOperatorCalls().findVersionMismatch();
     if (mismatch != null && status.countReachableNodes() > 0) {
       throw new IOException(

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import com.google.common.collect.Iterables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -77,21 +78,27 @@ final class TextForms {
   /** Returns the totals, a line for each shard that needs attention, and the nodes. */
   static String formatStatus(NetworkStatus status) {
     StringJoiner lines = new StringJoiner("\n");
-    lines.add(status.isAvailable() ? "available" : "unavailable");
+    List<Long> unknownShards = status.findUnknownShards();
+    boolean hasOutage = !status.findShardsWithoutQuorum().isEmpty() || !status.findClosedConfigurations().isEmpty();
+    lines.add(hasOutage ? "unavailable" : unknownShards.isEmpty() ? "available" : "unknown");
     lines.add(
-        "nodes: " + status.countReachableNodes() + " of " + status.nodes().size() + " answered");
+        "nodes: " + status.countReachableNodes() + " of " + status.nodes().size() + " answered" + (status.unaskedOwnerCount() == 0 ? "" : "; " + status.unaskedOwnerCount() + " further owners were not asked"));
     lines.add(
         "shards: %s, of which %s at target and %s without a quorum"
             .formatted(
                 status.shards().size() + status.unroutedShards().size(),
                 status.shards().stream().filter(ShardStatus::isAtTarget).count(),
                 status.findShardsWithoutQuorum().size()));
-    formatTolerance(status).forEach(lines::add);
-    for (long shard : status.unroutedShards()) {
+    if (unknownShards.isEmpty()) {
+      formatTolerance(status).forEach(lines::add);
+    } else {
+      lines.add(unknownShards.size() + " shards are unknown, because too few nodes were asked in time; raise --timeout");
+    }
+    for (long shard : Iterables.filter(status.unroutedShards(), unrouted -> !unknownShards.contains(unrouted))) {
       lines.add("shard " + formatShard(shard) + ": no quorum; no node gave its route");
     }
     for (ShardStatus shard : status.shards()) {
-      if (!shard.isAtTarget()) {
+      if (!shard.isAtTarget() && !shard.isUnknown()) {
         lines.add(
             "shard %s: %s; %s of %s owners active in epoch %s; %s"
                 .formatted(

@@ -1,5 +1,6 @@
 package org.quorate.client;
 
+import org.quorate.client.status.StatusCollector;
 import com.google.common.collect.ImmutableList;
 import java.util.Collections;
 import java.util.List;
@@ -54,9 +55,14 @@ public final class OperatorCalls {
     return connection.getBootstrapPeers();
   }
 
-  /** Asks the owners of every shard and {@code additionalPeers}, whose keys may be unknown. */
+  /** Like {@link QuorateClient#getNetworkStatus}, and asks {@code additionalPeers}, whose keys may be unknown. */
   public NetworkStatus getNetworkStatus(List<Peer> additionalPeers) {
-    return client.getNetworkStatus(additionalPeers);
+    return client.getNetworkStatus(StatusCollector.Scope.HEALTH, additionalPeers);
+  }
+
+  /** Asks every node, however large the network is, as a search for copies or credentials needs. */
+  public NetworkStatus getStatusOfAllNodes() {
+    return client.getNetworkStatus(StatusCollector.Scope.ALL_NODES, getBootstrapPeers());
   }
 
   /** Describes a node of another wire version that has answered within a minute, or is null. */

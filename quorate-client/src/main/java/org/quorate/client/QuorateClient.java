@@ -238,12 +238,15 @@ public final class QuorateClient extends TransportClient {
     }
   }
 
-  /** Asks the owners of every shard and the nodes in the invite for their status. */
+  /**
+   * Asks the owners of every shard and the nodes in the invite for their status. Above about 1,300 nodes it asks
+   * one owner of each shard, and the others only if that one reports a problem.
+   */
   public NetworkStatus getNetworkStatus() {
-    return getNetworkStatus(connection.getBootstrapPeers());
+    return getNetworkStatus(StatusCollector.Scope.HEALTH, connection.getBootstrapPeers());
   }
 
-  NetworkStatus getNetworkStatus(List<Peer> additionalPeers) {
+  NetworkStatus getNetworkStatus(StatusCollector.Scope scope, List<Peer> additionalPeers) {
     connection.checkUnrestricted("reading the network's status");
     return ClientConnection.waitForResult(
         transport.startOperation(
@@ -252,8 +255,7 @@ public final class QuorateClient extends TransportClient {
             (session, callback) ->
                 StatusCollector.collectStatus(
                     session,
-                    connection.getScheduler(),
-                    additionalPeers,
+                    connection.getScheduler(), scope, additionalPeers,
                     getTimeoutMillis(),
                     callback)));
   }

@@ -75,10 +75,15 @@ final class StatusMonitor implements AutoCloseable {
     poller.shutdown();
   }
 
-  private void pollStatus() {
+  /** Also keeps an idle gateway in contact with the network while its nodes are replaced. */
+  void pollStatus() {
     try {
-      var unused = cachedReport.get();
-    } catch (UnavailableException | ForbiddenException | CredentialException exception) {
+      if (client.getOperatorCalls().getInvite().getPrincipal().isMember()) {
+        client.locate("status");
+      } else {
+        var unused = cachedReport.get();
+      }
+    } catch (UnavailableException | CredentialException exception) {
       LOGGER.debug("Cannot collect the status", exception);
     }
   }

@@ -1,5 +1,8 @@
 package org.quorate.gateway;
 
+import org.quorate.api.Permission;
+import org.quorate.client.CredentialIssuer;
+import org.quorate.client.QuorateClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -80,6 +83,33 @@ class GatewayStatusTest {
             return !status.path("available").asBoolean()
                 && status.path("reachable_node_count").asInt() == 1;
           });
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @SuppressWarnings("try") // Closing the node early is the fault.
+  void pollOfMemberFollowsReplacementOfEveryKnownNode() throws Exception {
+    try (QuorateNode founder = TestGateway.startNode(directory.resolve("founder"));
+        QuorateClient client = QuorateClient.connect(
+            new CredentialIssuer(founder.getInvite()).createMemberInvite("app", List.of(Permission.parse("read:item/*")), null));
+        StatusMonitor monitor = new StatusMonitor(client)) {
+      client.getRecord("item/drill");
+      try (QuorateNode successor =
+          QuorateNode.start(
+              NodeConfig.newBuilder()
+                  .setDataDirectory(directory.resolve("successor"))
+                  .setListenAddress(TestGateway.LOOPBACK)
+                  .setInvite(founder.getInvite())
+                  .build())) {
+        assertThat(founder.drain(Duration.ofSeconds(120))).isTrue();
+
+        monitor.pollStatus();
+        founder.close();
+
+        assertThat(client.locate("item/drill").owners()).containsExactly(successor.getAddress());
+      }
     }
   }
 

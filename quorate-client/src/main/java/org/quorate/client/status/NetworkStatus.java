@@ -26,12 +26,18 @@ import org.quorate.protocol.wire.StatusReply;
  * @param nodes the owners of the shards, and the other nodes that were asked and answered
  * @param unreachableInviteAddresses HOST:PORT of each node of the invite that did not answer and is
  *     not in {@code nodes}. An invite holds no node's ID
+ * @param unaskedOwnerCount the owners that {@code nodes} omits, because the network is large or the timeout ended
  */
 public record NetworkStatus(
     List<ShardStatus> shards,
     List<Long> unroutedShards,
     List<NodeStatus> nodes,
-    List<String> unreachableInviteAddresses) {
+    List<String> unreachableInviteAddresses, int unaskedOwnerCount) {
+  /** Creates a status for which every owner was asked. */
+  public NetworkStatus(List<ShardStatus> shards, List<Long> unroutedShards, List<NodeStatus> nodes, List<String> unreachableInviteAddresses) {
+    this(shards, unroutedShards, nodes, unreachableInviteAddresses, /* unaskedOwnerCount= */ 0);
+  }
+
   /** Creates a status with no unreachable invite address. */
   public NetworkStatus(
       List<ShardStatus> shards, List<Long> unroutedShards, List<NodeStatus> nodes) {
@@ -46,11 +52,22 @@ public record NetworkStatus(
     unreachableInviteAddresses = ImmutableList.copyOf(unreachableInviteAddresses);
   }
 
-  /** Returns the shards that cannot serve requests, those with no known route included. */
+  /** Returns the shards that cannot serve requests, without those of {@link #findUnknownShards}. */
   public List<Long> findShardsWithoutQuorum() {
-    List<Long> found = new ArrayList<>(unroutedShards);
+    return findUnconfirmedShards(/* isUnknown= */ false);
+  }
+
+  /** Returns the shards that may or may not have a quorum, because too few nodes were asked. */
+  public List<Long> findUnknownShards() {
+    return findUnconfirmedShards(/* isUnknown= */ true);
+  }
+
+  private List<Long> findUnconfirmedShards(boolean isUnknown) {
+    // A node that was not asked may have the missing routes.
+    boolean areUnroutedUnknown = unaskedOwnerCount > 0;
+    List<Long> found = new ArrayList<>(areUnroutedUnknown == isUnknown ? unroutedShards : ImmutableList.of());
     for (ShardStatus shard : shards) {
-      if (!shard.hasQuorum()) {
+      if (!shard.hasQuorum() && shard.isUnknown() == isUnknown) {
         found.add(shard.route().getShard());
       }
     }
@@ -117,9 +134,9 @@ public record NetworkStatus(
     return ImmutableList.copyOf(routes);
   }
 
-  /** Returns whether every key belongs to an open shard with a quorum. */
+  /** Returns whether every key is known to belong to an open shard with a quorum. */
   public boolean isAvailable() {
-    return findShardsWithoutQuorum().isEmpty() && findClosedConfigurations().isEmpty();
+    return findShardsWithoutQuorum().isEmpty() && findUnknownShards().isEmpty() && findClosedConfigurations().isEmpty();
   }
 
   /** Returns whether every key belongs to a shard whose target owners are all active. */

@@ -1,5 +1,7 @@
 package org.quorate.client.status;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -30,6 +32,10 @@ public final class PeerHistory {
     Map<ByteString, Sighting> missing = reachableNodes;
     reachableNodes = indexReachableNodes(status, time);
     missing.keySet().removeAll(reachableNodes.keySet());
+    if (status.unaskedOwnerCount() > 0) {
+      // A node that is not listed may be one that was not asked.
+      missing.keySet().retainAll(ImmutableSet.copyOf(Lists.transform(status.nodes(), node -> node.peer().publicKey())));
+    }
     silentNodes =
         Stream.concat(missing.values().stream(), silentNodes.stream())
             .filter(node -> !reachableNodes.containsKey(node.peer().publicKey()))

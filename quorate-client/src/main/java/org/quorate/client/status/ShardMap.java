@@ -1,5 +1,7 @@
 package org.quorate.client.status;
 
+import org.quorate.protocol.wire.Configuration;
+import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -54,37 +56,35 @@ final class ShardMap {
     return leafRoutes;
   }
 
-  /** Combines the map with the nodes that answered, which are keyed by public key. */
+  /** Like the other overload, after every owner was asked. */
+  NetworkStatus computeStatus(Map<ByteString, NodeStatus> reachableNodes, List<NodeStatus> unreachableNodes) {
+    return computeStatus(reachableNodes, unreachableNodes, owner -> false);
+  }
+
+  /**
+   * Combines the map with the nodes that answered, which are keyed by public key.
+   *
+   * @param isUnasked tests for the owners whose lack of an answer means nothing
+   */
   NetworkStatus computeStatus(
-      Map<ByteString, NodeStatus> reachableNodes, List<NodeStatus> unreachableNodes) {
+      Map<ByteString, NodeStatus> reachableNodes, List<NodeStatus> unreachableNodes, Predicate<Peer> isUnasked) {
     Map<ByteString, NodeStatus> nodes = new LinkedHashMap<>(reachableNodes);
     unreachableNodes.forEach(node -> nodes.putIfAbsent(node.peer().publicKey(), node));
+    UnaskedOwners unasked = new UnaskedOwners(isUnasked, reachableNodes);
+    Set<ByteString> unaskedKeys = new HashSet<>();
     int ownerCount = computeOwnerCount(nodes.values(), NodeStatus::isOrBecomesEligible);
     List<ShardStatus> shards = new ArrayList<>();
     for (ShardRoute route : leafRoutes) {
-      List<StatusReply.Role> roles = new ArrayList<>();
-      List<NodeStatus> writableOwners = new ArrayList<>();
       for (Peer owner : route.owners()) {
-        NodeStatus node =
-            nodes.computeIfAbsent(owner.publicKey(), unused -> new NodeStatus(owner, null));
-        for (StatusReply.Role role : node.getRoles()) {
-          if (Branches.getRoleId(role.getConfiguration().getRoute())
-              .equals(Branches.getRoleId(route.wire()))) {
-            roles.add(role);
-            if (role.getPhase() == RolePhase.ROLE_ACTIVE && !role.getUnwritable()) {
-              writableOwners.add(node);
-            }
-          }
+        if (!nodes.containsKey(owner.publicKey()) && unasked.containsOwner(owner)) {
+          unaskedKeys.add(owner.publicKey());
+        } else {
+          nodes.putIfAbsent(owner.publicKey(), new NodeStatus(owner, null));
         }
       }
-      List<String> waitReasons = listWaitReasons(route, roles);
-      if (waitReasons.isEmpty() && route.owners().size() < ownerCount) {
-        waitReasons.add(
-            "it grows to " + ownerCount + " owners once the running nodes are eligible");
-      }
-      shards.add(computeShardStatus(route, roles, writableOwners, waitReasons));
+      shards.add(computeShardStatus(route, nodes, unasked, ownerCount));
     }
-    return new NetworkStatus(shards, unroutedShards, new ArrayList<>(nodes.values()));
+    return new NetworkStatus(shards, unroutedShards, new ArrayList<>(nodes.values()), ImmutableList.of(), unaskedKeys.size());
   }
 
   /** Returns how many owners a shard can have among the {@code nodes} that match {@code filter}. */
@@ -99,12 +99,38 @@ final class ShardMap {
   }
 
   private static ShardStatus computeShardStatus(
-      ShardRoute route,
-      List<StatusReply.Role> roles,
-      List<NodeStatus> writableOwners,
-      List<String> waitReasons) {
+      ShardRoute route, Map<ByteString, NodeStatus> nodes, UnaskedOwners unasked, int targetOwnerCount) {
+    List<StatusReply.Role> roles = new ArrayList<>();
+    List<NodeStatus> writableOwners = new ArrayList<>();
+    List<Peer> unknownOwners = new ArrayList<>();
+    for (Peer owner : route.owners()) {
+      NodeStatus node = nodes.get(owner.publicKey());
+      if (node == null) {
+        unknownOwners.add(owner);
+        continue;
+      }
+      for (StatusReply.Role role : node.getRoles()) {
+        if (Branches.getRoleId(role.getConfiguration().getRoute()).equals(Branches.getRoleId(route.wire()))) {
+          roles.add(role);
+          if (role.getPhase() == RolePhase.ROLE_ACTIVE && !role.getUnwritable()) {
+            writableOwners.add(node);
+          }
+        }
+      }
+    }
+    List<String> waitReasons = listWaitReasons(route.owners().size() - unknownOwners.size(), roles);
     int activeCount = 0;
-
+    Configuration healthy = UnaskedOwners.findHealthyConfiguration(roles);
+    if (healthy != null && waitReasons.isEmpty()) {
+      unknownOwners.forEach(owner -> writableOwners.add(unasked.describeOwner(healthy, owner)));
+      activeCount = unknownOwners.size();
+      unknownOwners.clear();
+    }
+    if (!unknownOwners.isEmpty()) {
+      waitReasons.add("the timeout ended before every owner was asked");
+    } else if (waitReasons.isEmpty() && route.owners().size() < targetOwnerCount) {
+      waitReasons.add("it grows to " + targetOwnerCount + " owners once the running nodes are eligible");
+    }
     int joiningCount = 0;
     long recordCount = 0;
     long recordBytes = 0;
@@ -119,12 +145,12 @@ final class ShardMap {
       }
     }
     return new ShardStatus(
-        route, activeCount, writableOwners, joiningCount, waitReasons, recordCount, recordBytes);
+        route, activeCount, writableOwners, joiningCount, unknownOwners.size(), waitReasons, recordCount, recordBytes);
   }
 
-  private static List<String> listWaitReasons(ShardRoute route, List<StatusReply.Role> roles) {
+  private static List<String> listWaitReasons(int askedOwnerCount, List<StatusReply.Role> roles) {
     Set<String> reasons = new LinkedHashSet<>();
-    if (roles.size() < route.owners().size()) {
+    if (roles.size() < askedOwnerCount) {
       reasons.add("an owner does not answer, or does not know this epoch");
     }
     for (StatusReply.Role role : roles) {

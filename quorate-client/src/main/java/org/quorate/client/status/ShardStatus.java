@@ -9,9 +9,10 @@ import org.quorate.protocol.routing.ShardRoute;
 /**
  * The health of one shard in its latest known epoch.
  *
- * @param activeOwnerCount how many owners answered that they are active in that epoch
+ * @param activeOwnerCount how many owners are active in that epoch, by their own answer or, if they were not asked, that of a co-owner
  * @param writableOwners the active owners whose disk is neither full nor stalled
  * @param joiningOwnerCount how many owners answered that they are still copying the shard
+ * @param unknownOwnerCount how many owners were neither asked nor reported as healthy by a co-owner
  * @param waitReasons why the shard is not at its target, each as a clause
  * @param recordCount the highest of the active owners' estimates
  * @param recordBytes the highest of the active owners' estimates
@@ -20,7 +21,7 @@ public record ShardStatus(
     ShardRoute route,
     int activeOwnerCount,
     List<NodeStatus> writableOwners,
-    int joiningOwnerCount,
+    int joiningOwnerCount, int unknownOwnerCount,
     List<String> waitReasons,
     long recordCount,
     long recordBytes) {
@@ -43,6 +44,11 @@ public record ShardStatus(
    */
   public boolean hasQuorum() {
     return writableOwnerCount() >= getQuorumSize();
+  }
+
+  /** Returns whether the quorum depends on owners that were not asked. */
+  public boolean isUnknown() {
+    return !hasQuorum() && writableOwnerCount() + unknownOwnerCount >= getQuorumSize();
   }
 
   /** Returns the size of {@link #writableOwners}. */

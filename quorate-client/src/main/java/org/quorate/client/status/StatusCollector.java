@@ -1,5 +1,7 @@
 package org.quorate.client.status;
 
+import org.quorate.protocol.rpc.RouteListing;
+import java.util.HashMap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -37,13 +39,33 @@ import org.slf4j.LoggerFactory;
  * known epochs. Runs on the session's event loop.
  */
 public final class StatusCollector {
+  /** Which nodes are asked. */
+  public enum Scope {
+    /** In a large network, one owner of each shard, and the others only if it reports a problem. */
+    HEALTH,
+    /** Every node, as a search for copies needs. One that is not asked in time counts as unreachable. */
+    ALL_NODES
+  }
   private static final Logger LOGGER = LoggerFactory.getLogger(StatusCollector.class);
   private static final int MAX_PARALLEL_REQUEST_COUNT = 64;
-  private static final int MAX_KNOWN_ROLE_COUNT = 256;
+  private static final int MAX_PARALLEL_SAMPLE_COUNT = 256;
+
+/** A network with this many routes of a large map has about 1,300 nodes or more. */
+ private static final int MIN_LARGE_ROUTE_COUNT = 64;
+
+ private static final int MAX_KNOWN_ROLE_COUNT = 256;
   private static final long REQUEST_TIMEOUT_MILLIS = 3_000;
 
   private final ClientSession session;
+  private final Scheduler scheduler;
+  private final Scope scope;
   private final Timer deadline;
+
+  /** An owner that was asked less than this before the deadline counts as not asked. */
+  private final long minSilenceMillis;
+
+  /** A request that has ended counts as sent long ago. */
+ private final Map<ByteString, Long> askedMillisByKey = new HashMap<>();
   private final Consumer<NetworkStatus> callback;
   private final Set<Peer> knownPeers = new HashSet<>();
   private final Set<InetSocketAddress> answeredAddresses = new HashSet<>();
@@ -54,33 +76,33 @@ public final class StatusCollector {
   private int pendingRequestCount;
   private boolean hasRequestedLaterRoutes;
   private boolean isFinished;
+ private boolean isSampling;
 
   /** The request of the current round. */
   private StatusRequest request = StatusRequest.getDefaultInstance();
 
   private StatusCollector(
       ClientSession session,
-      Scheduler scheduler,
-      long timeoutMillis,
-      Consumer<NetworkStatus> callback) {
+      Scheduler scheduler, Scope scope, long timeoutMillis, Consumer<NetworkStatus> callback) {
     this.session = session;
+    this.scheduler = scheduler;
+    this.scope = scope;
+    minSilenceMillis = Math.min(REQUEST_TIMEOUT_MILLIS, timeoutMillis / 4);
     this.callback = callback;
     this.deadline = scheduler.schedule(timeoutMillis, this::reportStatus);
   }
 
   /**
-   * Passes the network's status to {@code callback} within {@code timeoutMillis}. An owner that has
-   * not answered by then, or within 3 seconds of being asked, counts as unreachable.
+   * Passes the network's status to {@code callback} within {@code timeoutMillis}. An owner that has not answered by then, or within 3 seconds of being asked, counts as unreachable, unless {@code scope} lets it count as not asked.
    *
    * @param additionalPeers nodes to ask even if they own nothing; their keys may be unknown
    */
   public static void collectStatus(
       ClientSession session,
       Scheduler scheduler,
-      List<Peer> additionalPeers,
-      long timeoutMillis,
+      Scope scope, List<Peer> additionalPeers, long timeoutMillis,
       Consumer<NetworkStatus> callback) {
-    StatusCollector collector = new StatusCollector(session, scheduler, timeoutMillis, callback);
+    StatusCollector collector = new StatusCollector(session, scheduler, scope, timeoutMillis, callback);
     // An incomplete download shows in the result as unrouted shards.
     session.fetchAllRoutes(timeoutMillis / 2, unused -> collector.startRound(additionalPeers));
   }
@@ -91,21 +113,47 @@ public final class StatusCollector {
     }
     request = StatusRequest.getDefaultInstance();
     ShardMap shardMap = new ShardMap(session.getRouteCache().getRoutes());
-    for (ShardRoute route : shardMap.getLeafRoutes()) {
-      route.owners().forEach(this::enqueuePeer);
+    isSampling = scope == Scope.HEALTH
+        && shardMap.getLeafRoutes().stream().filter(route -> RouteListing.isOfLargeMap(route.wire())).count() >= MIN_LARGE_ROUTE_COUNT;
+    if (isSampling) {
+      enqueueSample(computeStatus(shardMap));
+    } else {
+      shardMap.getLeafRoutes().forEach(route -> route.owners().forEach(this::enqueuePeer));
     }
     additionalPeers.forEach(this::enqueuePeer);
-    if (queuedPeers.isEmpty()
-        && !shardMap.computeStatus(reachableNodes, unreachableNodes).isAvailable()) {
-      shardMap.computeStatus(reachableNodes, unreachableNodes).shards().forEach(this::recheckShard);
+    if (queuedPeers.isEmpty() && !computeStatus(shardMap).isAvailable()) {
+      computeStatus(shardMap).shards().forEach(this::recheckShard);
     }
     sendRequests();
     if (pendingRequestCount == 0 && !hasRequestedLaterRoutes) {
-      requestLaterRoutes(shardMap.computeStatus(reachableNodes, unreachableNodes));
+      requestLaterRoutes(computeStatus(shardMap));
     }
     if (pendingRequestCount == 0) {
       reportStatus();
     }
+  }
+
+  /** One answer covers every shard of its node. */
+  private void enqueueSample(NetworkStatus status) {
+    for (ShardStatus shard : status.shards()) {
+      List<Peer> owners = shard.route().owners();
+      if (shard.unknownOwnerCount() < owners.size() && shard.unknownOwnerCount() > 0) {
+        owners.forEach(this::enqueuePeer);
+      } else if (shard.unknownOwnerCount() > 0 && !Iterables.any(owners, knownPeers::contains)) {
+        // Only the first owner knows whether a move is due.
+        enqueuePeer(owners.get(0));
+      }
+    }
+  }
+
+  private NetworkStatus computeStatus(ShardMap shardMap) {
+    return shardMap.computeStatus(reachableNodes, unreachableNodes, this::isUnasked);
+  }
+
+  private boolean isUnasked(Peer owner) {
+    Long askedMillis = askedMillisByKey.get(owner.publicKey());
+    return scope == Scope.HEALTH
+        && (askedMillis == null || scheduler.getMonotonicMillis() - askedMillis < minSilenceMillis);
   }
 
   /**
@@ -138,13 +186,13 @@ public final class StatusCollector {
     deadline.cancel();
     queuedPeers.clear();
     ShardMap shardMap = new ShardMap(session.getRouteCache().getRoutes());
-    NetworkStatus status = shardMap.computeStatus(reachableNodes, unreachableNodes);
+    NetworkStatus status = computeStatus(shardMap);
     callback.accept(
         new NetworkStatus(
             status.shards(),
             status.unroutedShards(),
             status.nodes(),
-            findUnreachableInviteAddresses(status.nodes())));
+            findUnreachableInviteAddresses(status.nodes()), status.unaskedOwnerCount()));
   }
 
   /** A host name with several IP addresses is one node, which needs to answer at only one. */
@@ -187,9 +235,11 @@ public final class StatusCollector {
   }
 
   private void sendRequests() {
-    while (pendingRequestCount < MAX_PARALLEL_REQUEST_COUNT && !queuedPeers.isEmpty()) {
+    int maxCount = isSampling ? MAX_PARALLEL_SAMPLE_COUNT : MAX_PARALLEL_REQUEST_COUNT;
+ while (pendingRequestCount < maxCount && !queuedPeers.isEmpty()) {
       pendingRequestCount++;
       Peer peer = queuedPeers.remove();
+ askedMillisByKey.putIfAbsent(peer.publicKey(), scheduler.getMonotonicMillis());
       session
           .getRequester()
           .call(
@@ -208,6 +258,7 @@ public final class StatusCollector {
       return;
     }
     pendingRequestCount--;
+    askedMillisByKey.put(askedPeer.publicKey(), Long.MIN_VALUE / 2);
     if (reply != null) {
       answeredAddresses.add(askedPeer.address());
       addReply(reply);
@@ -237,8 +288,10 @@ public final class StatusCollector {
           .getRivalRoutesList()
           .forEach(rival -> ShardRoute.decode(rival).owners().forEach(this::enqueuePeer));
       // Only the DHT knows the nodes that own nothing, and the owners that have moved.
+      if (!isSampling) {
       Iterables.concat(reply.getNeighborsList(), reply.getIneligibleNeighborsList())
           .forEach(neighbor -> enqueuePeer(Peer.decode(neighbor)));
+      }
       for (StatusReply.UnreachableNode node : reply.getUnreachableNodesList()) {
         unreachableNodes.add(new NodeStatus(Peer.decode(node.getPeer()), null, node.getProblem()));
       }

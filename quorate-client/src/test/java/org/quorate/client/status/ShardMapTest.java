@@ -72,16 +72,45 @@ class ShardMapTest {
     assertThat(computeStatus(ROOT_ROUTE).shards().get(0).isActivating()).isTrue();
   }
 
+  @Test
+  void shardWhoseOwnersWereNotAskedIsUnknown() {
+    NetworkStatus status = computeSample();
+
+    assertThat(status.findShardsWithoutQuorum()).isEmpty();
+    assertThat(status.findUnknownShards()).containsExactly(Shards.ROOT);
+    assertThat(status.isAvailable()).isFalse();
+    assertThat(status.nodes()).isEmpty();
+  }
+
+  @Test
+  void oneOwnerSpeaksForTheOthersOnlyIfItFindsAllActive() {
+    addRole(OWNERS.get(0), ROOT_ROUTE, ROLE_ACTIVE, /* activeOwnerCount= */ 2);
+    assertThat(computeSample().findUnknownShards()).containsExactly(Shards.ROOT);
+
+    addRole(OWNERS.get(0), ROOT_ROUTE, ROLE_ACTIVE, /* activeOwnerCount= */ 3);
+    assertThat(computeSample().isAtTarget()).isTrue();
+    assertThat(computeSample().getFaultTolerance()).isEqualTo(1);
+    assertThat(computeStatus(ROOT_ROUTE).findShardsWithoutQuorum()).containsExactly(Shards.ROOT);
+  }
+
+  private NetworkStatus computeSample() {
+    return new ShardMap(List.of(ROOT_ROUTE)).computeStatus(nodes, List.of(), owner -> true);
+  }
+
   private NetworkStatus computeStatus(ShardRoute... routes) {
     return new ShardMap(List.of(routes)).computeStatus(nodes, List.of());
   }
 
   private void addRole(Peer owner, ShardRoute route, RolePhase phase) {
+    addRole(owner, route, phase, /* activeOwnerCount= */ 0);
+  }
+
+  private void addRole(Peer owner, ShardRoute route, RolePhase phase, int activeOwnerCount) {
     StatusReply.Role.Builder role =
         StatusReply.Role.newBuilder()
             .setConfiguration(Configuration.newBuilder().setRoute(route.wire()))
             .setPhase(phase)
-            .setAtTarget(true);
+            .setActiveOwnerCount(activeOwnerCount).setAtTarget(true);
     nodes.put(
         owner.publicKey(), new NodeStatus(owner, StatusReply.newBuilder().addRoles(role).build()));
   }

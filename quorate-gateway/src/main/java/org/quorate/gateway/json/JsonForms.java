@@ -1,5 +1,6 @@
 package org.quorate.gateway.json;
 
+import com.google.common.collect.Lists;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -209,8 +210,9 @@ public final class JsonForms {
       json.writeString(Shards.formatPrefix(shard));
     }
     json.writeEndArray();
-    Set<Configuration> closed = status.findClosedConfigurations();
-    writeArray(json, "shards", status.shards(), shard -> writeShard(json, status, closed, shard));
+    writeStrings(json, "unknown_shards", Lists.transform(status.findUnknownShards(), Shards::formatPrefix));
+    json.writeNumberField("unasked_owner_count", status.unaskedOwnerCount());
+    Set<Configuration> closed = status.findClosedConfigurations(); writeArray(json, "shards", status.shards(), shard -> writeShard(json, status, closed, shard));
     writeArray(
         json, "conflicts", status.findConflictingBranches(), branch -> writeBranch(json, branch));
     writeArray(json, "nodes", status.nodes(), node -> writeNode(json, node));

@@ -54,7 +54,10 @@ function describeHealth(status) {
   if (conflictCount > 0) {
     return ["bad", `Shards with conflicting histories: ${conflictCount}`];
   }
-  const handoffCount = status.shards.filter((shard) => shard.paused_for_handoff).length;
+  const lostShards = new Set(status.shards_without_quorum);
+  const handoffCount = status.shards.filter(
+    (shard) => shard.paused_for_handoff && lostShards.has(shard.shard),
+  ).length;
   const outageCount = status.shards_without_quorum.length - handoffCount;
   if (outageCount > 0) {
     return ["bad", `Shards without a quorum: ${outageCount}`];
@@ -62,6 +65,9 @@ function describeHealth(status) {
   const closedShard = status.shards.find((shard) => shard.awaits);
   if (closedShard) {
     return ["bad", `Unavailable: ${CLOSURE_REASONS[closedShard.awaits]}`];
+  }
+  if (status.unknown_shards.length > 0) {
+    return ["warning", `Shards that were not asked in time: ${status.unknown_shards.length}`];
   }
   if (handoffCount > 0) {
     return ["warning", "Handoff in progress"];

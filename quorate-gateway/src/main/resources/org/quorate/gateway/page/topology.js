@@ -41,10 +41,11 @@ export function renderTopology(status) {
   );
   setChildren(
     "shard-total",
-    `${healthyCount} / ${healthyCount + status.shards_without_quorum.length}`,
+    `${healthyCount} / ${healthyCount + status.shards_without_quorum.length + status.unknown_shards.length}`,
   );
   setChildren("record-total", formatRecordTotal(status));
-  setChildren("fault-tolerance", status.fault_tolerance);
+  const isKnown = status.unknown_shards.length === 0;
+  setChildren("fault-tolerance", isKnown ? status.fault_tolerance : UNKNOWN);
   setChildren("zones", describeZones(status));
   renderShards(status);
   renderPeers(peers, status.shards);
@@ -69,7 +70,9 @@ function formatRecordTotal(status) {
     return UNKNOWN;
   }
   const prefixes = new Set(known.map((shard) => shard.shard));
-  const isComplete = status.shards_without_quorum.every((prefix) => prefixes.has(prefix));
+  const isComplete = [...status.shards_without_quorum, ...status.unknown_shards].every((prefix) =>
+    prefixes.has(prefix),
+  );
   const total = formatNumber(known.reduce((sum, shard) => sum + shard.record_count, 0));
   return isComplete ? total : `at least ${total}`;
 }
@@ -101,7 +104,10 @@ function createTile(className, prefix, ...lines) {
   return setRowKey(prefix, createElement("div", `shard ${className}`, title, ...details));
 }
 
-function describeShard(shard) {
+function describeShard(shard, unknownShards) {
+  if (unknownShards.has(shard.shard)) {
+    return ["warning", "unknown"];
+  }
   if (!shard.has_quorum && !shard.paused_for_handoff) {
     return ["bad", "no quorum"];
   }
@@ -115,8 +121,10 @@ function describeShard(shard) {
 }
 
 function renderShards(status) {
-  const tiles = orderRows(status.shards, describeShard).map((shard) => {
-    const [className, state] = describeShard(shard);
+  const unknownShards = new Set(status.unknown_shards);
+  const describeRow = (shard) => describeShard(shard, unknownShards);
+  const tiles = orderRows(status.shards, describeRow).map((shard) => {
+    const [className, state] = describeRow(shard);
     const hasConflict = status.conflicts?.some(
       (branch) => branch.shard.startsWith(shard.shard) || shard.shard.startsWith(branch.shard),
     );

@@ -366,12 +366,12 @@ public final class SimulatedClient extends SimulatedPeer {
 
   /** Returns what {@code quorate status} would print. */
   public NetworkStatus getNetworkStatus() {
-    return startOperation(this::collectStatus).awaitResult();
+    return this.<NetworkStatus>startOperation(callback -> collectStatus(StatusCollector.Scope.HEALTH, callback)).awaitResult();
   }
 
-  private void collectStatus(Consumer<NetworkStatus> callback) {
+  private void collectStatus(StatusCollector.Scope scope, Consumer<NetworkStatus> callback) {
     StatusCollector.collectStatus(
-        session, getProcess(), cluster.getBootstrapPeers(this), timeoutMillis, callback);
+        session, getProcess(), scope, cluster.getBootstrapPeers(this), timeoutMillis, callback);
   }
 
   /**
@@ -403,7 +403,7 @@ public final class SimulatedClient extends SimulatedPeer {
 
   private SimulatedRecovery createRecovery(RevivalSettlement.Options options) {
     cluster.getRecorder().subtractVersionFloors();
-    return new SimulatedRecovery(session.getContext(), this::collectStatus, options);
+    return new SimulatedRecovery(session.getContext(), callback -> collectStatus(StatusCollector.Scope.ALL_NODES, callback), options);
   }
 
   /** Returns an unused ID. */

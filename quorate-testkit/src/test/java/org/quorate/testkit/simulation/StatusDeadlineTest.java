@@ -47,8 +47,7 @@ class StatusDeadlineTest {
 
     StatusCollector.collectStatus(
         session,
-        process,
-        peers,
+        process, StatusCollector.Scope.HEALTH, peers,
         6_000,
         status -> reportMillis.add(process.getMonotonicMillis() - startMillis));
     queue.runFor(Duration.ofMinutes(5));

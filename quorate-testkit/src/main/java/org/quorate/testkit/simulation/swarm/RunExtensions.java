@@ -25,7 +25,7 @@ record RunExtensions(
   static final long FIRST_EXTENDED_SEED = 1_001;
 
   /** For the same reason, lower seeds have neither zones nor volunteers. */
-  static final long FIRST_ZONED_SEED = 1_101;
+  static final long FIRST_ZONED_SEED = 1_051;
 
   private static final int MAX_MACHINE_COUNT = 7;
 
