@@ -26,7 +26,7 @@ The command also predicts the result from the network's status (`LeaveCheck`), s
 |---|---|
 | Count a full owner as failed | It would be left out of elections that need it, and one of 3 would never rejoin |
 | Shrink whenever owners are full | Writes stop once a majority is full, so the others with an equal limit stay just below it. The shard gives up 4 copies and is full again at once |
-| **Shrink if two machines can grow by a quarter** | Chosen. Two are the quorum of the smallest shard |
+| **Shrink if two machines can grow by a quarter** | Chosen. Two are the quorum of the smallest shard. The first version counted two volunteers, which cannot be one; a second model-run test found that |
 
 Wrong guess: that the regular heartbeats would report the room in time. An idle owner's report was up to 14 s old, and `keepsSevenCopiesIfOtherOwnersAreNearTheirLimits` shrank to 5. A change is now sent at once.
 

@@ -186,7 +186,8 @@ record ShardRevival(
     }
     output.println(LOSSES);
     output.println(
-        RevocationAdvice.formatAdvice(client.getOperatorCalls().getStatusOfAllNodes().findLatestRevocationMillis()));
+        RevocationAdvice.formatAdvice(
+            client.getOperatorCalls().getStatusOfAllNodes().findLatestRevocationMillis()));
     List<RevivalPlan> approved = new ArrayList<>();
     for (RevivalPlan plan : plans) {
       if (createsEmpty || !plan.survivors().isEmpty()) {

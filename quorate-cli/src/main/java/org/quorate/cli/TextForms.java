@@ -1,11 +1,11 @@
 package org.quorate.cli;
 
-import com.google.common.collect.Iterables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.base.Utf8;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -79,10 +79,18 @@ final class TextForms {
   static String formatStatus(NetworkStatus status) {
     StringJoiner lines = new StringJoiner("\n");
     List<Long> unknownShards = status.findUnknownShards();
-    boolean hasOutage = !status.findShardsWithoutQuorum().isEmpty() || !status.findClosedConfigurations().isEmpty();
+    boolean hasOutage =
+        !status.findShardsWithoutQuorum().isEmpty() || !status.findClosedConfigurations().isEmpty();
     lines.add(hasOutage ? "unavailable" : unknownShards.isEmpty() ? "available" : "unknown");
     lines.add(
-        "nodes: " + status.countReachableNodes() + " of " + status.nodes().size() + " answered" + (status.unaskedOwnerCount() == 0 ? "" : "; " + status.unaskedOwnerCount() + " further owners were not asked"));
+        "nodes: "
+            + status.countReachableNodes()
+            + " of "
+            + status.nodes().size()
+            + " answered"
+            + (status.unaskedOwnerCount() == 0
+                ? ""
+                : "; " + status.unaskedOwnerCount() + " further owners were not asked"));
     lines.add(
         "shards: %s, of which %s at target and %s without a quorum"
             .formatted(
@@ -92,9 +100,12 @@ final class TextForms {
     if (unknownShards.isEmpty()) {
       formatTolerance(status).forEach(lines::add);
     } else {
-      lines.add(unknownShards.size() + " shards are unknown, because too few nodes were asked in time; raise --timeout");
+      lines.add(
+          unknownShards.size()
+              + " shards are unknown, because too few nodes were asked in time; raise --timeout");
     }
-    for (long shard : Iterables.filter(status.unroutedShards(), unrouted -> !unknownShards.contains(unrouted))) {
+    for (long shard :
+        Iterables.filter(status.unroutedShards(), unrouted -> !unknownShards.contains(unrouted))) {
       lines.add("shard " + formatShard(shard) + ": no quorum; no node gave its route");
     }
     for (ShardStatus shard : status.shards()) {

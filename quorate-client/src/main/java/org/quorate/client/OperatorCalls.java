@@ -1,6 +1,5 @@
 package org.quorate.client;
 
-import org.quorate.client.status.StatusCollector;
 import com.google.common.collect.ImmutableList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.revival.RevivalReport;
 import org.quorate.client.revival.RevivalSettlement;
 import org.quorate.client.status.NetworkStatus;
+import org.quorate.client.status.StatusCollector;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.LeaveRequest;
 import org.quorate.protocol.wire.Message;
@@ -55,7 +55,10 @@ public final class OperatorCalls {
     return connection.getBootstrapPeers();
   }
 
-  /** Like {@link QuorateClient#getNetworkStatus}, and asks {@code additionalPeers}, whose keys may be unknown. */
+  /**
+   * Like {@link QuorateClient#getNetworkStatus}, and asks {@code additionalPeers}, whose keys may
+   * be unknown.
+   */
   public NetworkStatus getNetworkStatus(List<Peer> additionalPeers) {
     return client.getNetworkStatus(StatusCollector.Scope.HEALTH, additionalPeers);
   }

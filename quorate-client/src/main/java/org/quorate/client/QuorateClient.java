@@ -239,8 +239,8 @@ public final class QuorateClient extends TransportClient {
   }
 
   /**
-   * Asks the owners of every shard and the nodes in the invite for their status. Above about 1,300 nodes it asks
-   * one owner of each shard, and the others only if that one reports a problem.
+   * Asks the owners of every shard and the nodes in the invite for their status. Above about 1,300
+   * nodes it asks one owner of each shard, and the others only if that one reports a problem.
    */
   public NetworkStatus getNetworkStatus() {
     return getNetworkStatus(StatusCollector.Scope.HEALTH, connection.getBootstrapPeers());
@@ -255,7 +255,9 @@ public final class QuorateClient extends TransportClient {
             (session, callback) ->
                 StatusCollector.collectStatus(
                     session,
-                    connection.getScheduler(), scope, additionalPeers,
+                    connection.getScheduler(),
+                    scope,
+                    additionalPeers,
                     getTimeoutMillis(),
                     callback)));
   }

@@ -78,10 +78,11 @@ final class StatusMonitor implements AutoCloseable {
   /** Also keeps an idle gateway in contact with the network while its nodes are replaced. */
   void pollStatus() {
     try {
-      if (client.getOperatorCalls().getInvite().getPrincipal().isMember()) {
-        client.locate("status");
-      } else {
+      try {
         var unused = cachedReport.get();
+      } catch (ForbiddenException exception) {
+        // A member may not read the status, but a route names current nodes too.
+        client.locate("status");
       }
     } catch (UnavailableException | CredentialException exception) {
       LOGGER.debug("Cannot collect the status", exception);

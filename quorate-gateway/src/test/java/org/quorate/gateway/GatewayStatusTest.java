@@ -1,8 +1,5 @@
 package org.quorate.gateway;
 
-import org.quorate.api.Permission;
-import org.quorate.client.CredentialIssuer;
-import org.quorate.client.QuorateClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +13,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.api.Permission;
+import org.quorate.client.CredentialIssuer;
+import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.Peer;
@@ -92,8 +92,10 @@ class GatewayStatusTest {
   @SuppressWarnings("try") // Closing the node early is the fault.
   void pollOfMemberFollowsReplacementOfEveryKnownNode() throws Exception {
     try (QuorateNode founder = TestGateway.startNode(directory.resolve("founder"));
-        QuorateClient client = QuorateClient.connect(
-            new CredentialIssuer(founder.getInvite()).createMemberInvite("app", List.of(Permission.parse("read:item/*")), null));
+        QuorateClient client =
+            QuorateClient.connect(
+                new CredentialIssuer(founder.getInvite())
+                    .createMemberInvite("app", List.of(Permission.parse("read:item/*")), null));
         StatusMonitor monitor = new StatusMonitor(client)) {
       client.getRecord("item/drill");
       try (QuorateNode successor =

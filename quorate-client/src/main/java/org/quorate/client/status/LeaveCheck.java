@@ -59,15 +59,12 @@ public final class LeaveCheck {
       return Optional.of(
           "only volunteers can replace it, and they would get the majority of " + name);
     }
+    if (Iterables.any(shard.writableOwners(), owner -> countZone(shard, owner) > ownerCount / 2)) {
+      return Optional.empty();
+    }
     String zone = substitutes.get(0).getZone();
     substitutes.removeIf(
-        node ->
-            node.hasNamedZone()
-                && Iterables.all(
-                    shard.writableOwners(),
-                    owner -> !owner.hasNamedZone() || countZone(shard, owner) <= ownerCount / 2)
-                && completesMajority(
-                    node, staying, other -> other.getZone().equals(node.getZone())));
+        node -> completesMajority(node, staying, other -> other.getZone().equals(node.getZone())));
     return substitutes.isEmpty()
         ? Optional.of("its replacement would give zone " + zone + " the majority of " + name)
         : Optional.empty();

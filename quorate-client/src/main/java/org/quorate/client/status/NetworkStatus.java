@@ -26,15 +26,21 @@ import org.quorate.protocol.wire.StatusReply;
  * @param nodes the owners of the shards, and the other nodes that were asked and answered
  * @param unreachableInviteAddresses HOST:PORT of each node of the invite that did not answer and is
  *     not in {@code nodes}. An invite holds no node's ID
- * @param unaskedOwnerCount the owners that {@code nodes} omits, because the network is large or the timeout ended
+ * @param unaskedOwnerCount the owners that {@code nodes} omits, because the network is large or the
+ *     timeout ended
  */
 public record NetworkStatus(
     List<ShardStatus> shards,
     List<Long> unroutedShards,
     List<NodeStatus> nodes,
-    List<String> unreachableInviteAddresses, int unaskedOwnerCount) {
+    List<String> unreachableInviteAddresses,
+    int unaskedOwnerCount) {
   /** Creates a status for which every owner was asked. */
-  public NetworkStatus(List<ShardStatus> shards, List<Long> unroutedShards, List<NodeStatus> nodes, List<String> unreachableInviteAddresses) {
+  public NetworkStatus(
+      List<ShardStatus> shards,
+      List<Long> unroutedShards,
+      List<NodeStatus> nodes,
+      List<String> unreachableInviteAddresses) {
     this(shards, unroutedShards, nodes, unreachableInviteAddresses, /* unaskedOwnerCount= */ 0);
   }
 
@@ -65,7 +71,8 @@ public record NetworkStatus(
   private List<Long> findUnconfirmedShards(boolean isUnknown) {
     // A node that was not asked may have the missing routes.
     boolean areUnroutedUnknown = unaskedOwnerCount > 0;
-    List<Long> found = new ArrayList<>(areUnroutedUnknown == isUnknown ? unroutedShards : ImmutableList.of());
+    List<Long> found =
+        new ArrayList<>(areUnroutedUnknown == isUnknown ? unroutedShards : ImmutableList.of());
     for (ShardStatus shard : shards) {
       if (!shard.hasQuorum() && shard.isUnknown() == isUnknown) {
         found.add(shard.route().getShard());
@@ -136,7 +143,9 @@ public record NetworkStatus(
 
   /** Returns whether every key is known to belong to an open shard with a quorum. */
   public boolean isAvailable() {
-    return findShardsWithoutQuorum().isEmpty() && findUnknownShards().isEmpty() && findClosedConfigurations().isEmpty();
+    return findShardsWithoutQuorum().isEmpty()
+        && findUnknownShards().isEmpty()
+        && findClosedConfigurations().isEmpty();
   }
 
   /** Returns whether every key belongs to a shard whose target owners are all active. */

@@ -1,8 +1,8 @@
 package org.quorate.client.status;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,7 +34,11 @@ public final class PeerHistory {
     missing.keySet().removeAll(reachableNodes.keySet());
     if (status.unaskedOwnerCount() > 0) {
       // A node that is not listed may be one that was not asked.
-      missing.keySet().retainAll(ImmutableSet.copyOf(Lists.transform(status.nodes(), node -> node.peer().publicKey())));
+      missing
+          .keySet()
+          .retainAll(
+              ImmutableSet.copyOf(
+                  Lists.transform(status.nodes(), node -> node.peer().publicKey())));
     }
     silentNodes =
         Stream.concat(missing.values().stream(), silentNodes.stream())

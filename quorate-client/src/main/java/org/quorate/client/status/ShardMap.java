@@ -1,6 +1,5 @@
 package org.quorate.client.status;
 
-import org.quorate.protocol.wire.Configuration;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -18,6 +17,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.StatusReply;
 
@@ -57,7 +57,8 @@ final class ShardMap {
   }
 
   /** Like the other overload, after every owner was asked. */
-  NetworkStatus computeStatus(Map<ByteString, NodeStatus> reachableNodes, List<NodeStatus> unreachableNodes) {
+  NetworkStatus computeStatus(
+      Map<ByteString, NodeStatus> reachableNodes, List<NodeStatus> unreachableNodes) {
     return computeStatus(reachableNodes, unreachableNodes, owner -> false);
   }
 
@@ -67,7 +68,9 @@ final class ShardMap {
    * @param isUnasked tests for the owners whose lack of an answer means nothing
    */
   NetworkStatus computeStatus(
-      Map<ByteString, NodeStatus> reachableNodes, List<NodeStatus> unreachableNodes, Predicate<Peer> isUnasked) {
+      Map<ByteString, NodeStatus> reachableNodes,
+      List<NodeStatus> unreachableNodes,
+      Predicate<Peer> isUnasked) {
     Map<ByteString, NodeStatus> nodes = new LinkedHashMap<>(reachableNodes);
     unreachableNodes.forEach(node -> nodes.putIfAbsent(node.peer().publicKey(), node));
     UnaskedOwners unasked = new UnaskedOwners(isUnasked, reachableNodes);
@@ -84,7 +87,12 @@ final class ShardMap {
       }
       shards.add(computeShardStatus(route, nodes, unasked, ownerCount));
     }
-    return new NetworkStatus(shards, unroutedShards, new ArrayList<>(nodes.values()), ImmutableList.of(), unaskedKeys.size());
+    return new NetworkStatus(
+        shards,
+        unroutedShards,
+        new ArrayList<>(nodes.values()),
+        ImmutableList.of(),
+        unaskedKeys.size());
   }
 
   /** Returns how many owners a shard can have among the {@code nodes} that match {@code filter}. */
@@ -99,7 +107,10 @@ final class ShardMap {
   }
 
   private static ShardStatus computeShardStatus(
-      ShardRoute route, Map<ByteString, NodeStatus> nodes, UnaskedOwners unasked, int targetOwnerCount) {
+      ShardRoute route,
+      Map<ByteString, NodeStatus> nodes,
+      UnaskedOwners unasked,
+      int targetOwnerCount) {
     List<StatusReply.Role> roles = new ArrayList<>();
     List<NodeStatus> writableOwners = new ArrayList<>();
     List<Peer> unknownOwners = new ArrayList<>();
@@ -110,7 +121,8 @@ final class ShardMap {
         continue;
       }
       for (StatusReply.Role role : node.getRoles()) {
-        if (Branches.getRoleId(role.getConfiguration().getRoute()).equals(Branches.getRoleId(route.wire()))) {
+        if (Branches.getRoleId(role.getConfiguration().getRoute())
+            .equals(Branches.getRoleId(route.wire()))) {
           roles.add(role);
           if (role.getPhase() == RolePhase.ROLE_ACTIVE && !role.getUnwritable()) {
             writableOwners.add(node);
@@ -129,7 +141,8 @@ final class ShardMap {
     if (!unknownOwners.isEmpty()) {
       waitReasons.add("the timeout ended before every owner was asked");
     } else if (waitReasons.isEmpty() && route.owners().size() < targetOwnerCount) {
-      waitReasons.add("it grows to " + targetOwnerCount + " owners once the running nodes are eligible");
+      waitReasons.add(
+          "it grows to " + targetOwnerCount + " owners once the running nodes are eligible");
     }
     int joiningCount = 0;
     long recordCount = 0;
@@ -145,7 +158,14 @@ final class ShardMap {
       }
     }
     return new ShardStatus(
-        route, activeCount, writableOwners, joiningCount, unknownOwners.size(), waitReasons, recordCount, recordBytes);
+        route,
+        activeCount,
+        writableOwners,
+        joiningCount,
+        unknownOwners.size(),
+        waitReasons,
+        recordCount,
+        recordBytes);
   }
 
   private static List<String> listWaitReasons(int askedOwnerCount, List<StatusReply.Role> roles) {

@@ -9,7 +9,8 @@ import org.quorate.protocol.routing.ShardRoute;
 /**
  * The health of one shard in its latest known epoch.
  *
- * @param activeOwnerCount how many owners are active in that epoch, by their own answer or, if they were not asked, that of a co-owner
+ * @param activeOwnerCount how many owners are active in that epoch, by their own answer or, if they
+ *     were not asked, that of a co-owner
  * @param writableOwners the active owners whose disk is neither full nor stalled
  * @param joiningOwnerCount how many owners answered that they are still copying the shard
  * @param unknownOwnerCount how many owners were neither asked nor reported as healthy by a co-owner
@@ -21,7 +22,8 @@ public record ShardStatus(
     ShardRoute route,
     int activeOwnerCount,
     List<NodeStatus> writableOwners,
-    int joiningOwnerCount, int unknownOwnerCount,
+    int joiningOwnerCount,
+    int unknownOwnerCount,
     List<String> waitReasons,
     long recordCount,
     long recordBytes) {

@@ -1,7 +1,5 @@
 package org.quorate.client.status;
 
-import org.quorate.protocol.rpc.RouteListing;
-import java.util.HashMap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -10,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.RouteListing;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.ClientSession;
@@ -43,17 +43,21 @@ public final class StatusCollector {
   public enum Scope {
     /** In a large network, one owner of each shard, and the others only if it reports a problem. */
     HEALTH,
-    /** Every node, as a search for copies needs. One that is not asked in time counts as unreachable. */
+    /**
+     * Every node, as a search for copies needs. One that is not asked in time counts as
+     * unreachable.
+     */
     ALL_NODES
   }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(StatusCollector.class);
   private static final int MAX_PARALLEL_REQUEST_COUNT = 64;
   private static final int MAX_PARALLEL_SAMPLE_COUNT = 256;
 
-/** A network with this many routes of a large map has about 1,300 nodes or more. */
- private static final int MIN_LARGE_ROUTE_COUNT = 64;
+  /** A network with this many routes of a large map has about 1,300 nodes or more. */
+  private static final int MIN_LARGE_ROUTE_COUNT = 64;
 
- private static final int MAX_KNOWN_ROLE_COUNT = 256;
+  private static final int MAX_KNOWN_ROLE_COUNT = 256;
   private static final long REQUEST_TIMEOUT_MILLIS = 3_000;
 
   private final ClientSession session;
@@ -65,7 +69,8 @@ public final class StatusCollector {
   private final long minSilenceMillis;
 
   /** A request that has ended counts as sent long ago. */
- private final Map<ByteString, Long> askedMillisByKey = new HashMap<>();
+  private final Map<ByteString, Long> askedMillisByKey = new HashMap<>();
+
   private final Consumer<NetworkStatus> callback;
   private final Set<Peer> knownPeers = new HashSet<>();
   private final Set<InetSocketAddress> answeredAddresses = new HashSet<>();
@@ -76,14 +81,17 @@ public final class StatusCollector {
   private int pendingRequestCount;
   private boolean hasRequestedLaterRoutes;
   private boolean isFinished;
- private boolean isSampling;
+  private boolean isSampling;
 
   /** The request of the current round. */
   private StatusRequest request = StatusRequest.getDefaultInstance();
 
   private StatusCollector(
       ClientSession session,
-      Scheduler scheduler, Scope scope, long timeoutMillis, Consumer<NetworkStatus> callback) {
+      Scheduler scheduler,
+      Scope scope,
+      long timeoutMillis,
+      Consumer<NetworkStatus> callback) {
     this.session = session;
     this.scheduler = scheduler;
     this.scope = scope;
@@ -93,16 +101,21 @@ public final class StatusCollector {
   }
 
   /**
-   * Passes the network's status to {@code callback} within {@code timeoutMillis}. An owner that has not answered by then, or within 3 seconds of being asked, counts as unreachable, unless {@code scope} lets it count as not asked.
+   * Passes the network's status to {@code callback} within {@code timeoutMillis}. An owner that has
+   * not answered by then, or within 3 seconds of being asked, counts as unreachable, unless {@code
+   * scope} lets it count as not asked.
    *
    * @param additionalPeers nodes to ask even if they own nothing; their keys may be unknown
    */
   public static void collectStatus(
       ClientSession session,
       Scheduler scheduler,
-      Scope scope, List<Peer> additionalPeers, long timeoutMillis,
+      Scope scope,
+      List<Peer> additionalPeers,
+      long timeoutMillis,
       Consumer<NetworkStatus> callback) {
-    StatusCollector collector = new StatusCollector(session, scheduler, scope, timeoutMillis, callback);
+    StatusCollector collector =
+        new StatusCollector(session, scheduler, scope, timeoutMillis, callback);
     // An incomplete download shows in the result as unrouted shards.
     session.fetchAllRoutes(timeoutMillis / 2, unused -> collector.startRound(additionalPeers));
   }
@@ -113,8 +126,12 @@ public final class StatusCollector {
     }
     request = StatusRequest.getDefaultInstance();
     ShardMap shardMap = new ShardMap(session.getRouteCache().getRoutes());
-    isSampling = scope == Scope.HEALTH
-        && shardMap.getLeafRoutes().stream().filter(route -> RouteListing.isOfLargeMap(route.wire())).count() >= MIN_LARGE_ROUTE_COUNT;
+    isSampling =
+        scope == Scope.HEALTH
+            && shardMap.getLeafRoutes().stream()
+                    .filter(route -> RouteListing.isOfLargeMap(route.wire()))
+                    .count()
+                >= MIN_LARGE_ROUTE_COUNT;
     if (isSampling) {
       enqueueSample(computeStatus(shardMap));
     } else {
@@ -192,7 +209,8 @@ public final class StatusCollector {
             status.shards(),
             status.unroutedShards(),
             status.nodes(),
-            findUnreachableInviteAddresses(status.nodes()), status.unaskedOwnerCount()));
+            findUnreachableInviteAddresses(status.nodes()),
+            status.unaskedOwnerCount()));
   }
 
   /** A host name with several IP addresses is one node, which needs to answer at only one. */
@@ -236,10 +254,10 @@ public final class StatusCollector {
 
   private void sendRequests() {
     int maxCount = isSampling ? MAX_PARALLEL_SAMPLE_COUNT : MAX_PARALLEL_REQUEST_COUNT;
- while (pendingRequestCount < maxCount && !queuedPeers.isEmpty()) {
+    while (pendingRequestCount < maxCount && !queuedPeers.isEmpty()) {
       pendingRequestCount++;
       Peer peer = queuedPeers.remove();
- askedMillisByKey.putIfAbsent(peer.publicKey(), scheduler.getMonotonicMillis());
+      askedMillisByKey.putIfAbsent(peer.publicKey(), scheduler.getMonotonicMillis());
       session
           .getRequester()
           .call(
@@ -289,8 +307,8 @@ public final class StatusCollector {
           .forEach(rival -> ShardRoute.decode(rival).owners().forEach(this::enqueuePeer));
       // Only the DHT knows the nodes that own nothing, and the owners that have moved.
       if (!isSampling) {
-      Iterables.concat(reply.getNeighborsList(), reply.getIneligibleNeighborsList())
-          .forEach(neighbor -> enqueuePeer(Peer.decode(neighbor)));
+        Iterables.concat(reply.getNeighborsList(), reply.getIneligibleNeighborsList())
+            .forEach(neighbor -> enqueuePeer(Peer.decode(neighbor)));
       }
       for (StatusReply.UnreachableNode node : reply.getUnreachableNodesList()) {
         unreachableNodes.add(new NodeStatus(Peer.decode(node.getPeer()), null, node.getProblem()));

@@ -34,7 +34,9 @@ final class UnaskedOwners {
     return isUnasked.test(owner);
   }
 
-  /** Returns the configuration if all {@code roles} find every owner active and healthy, or null. */
+  /**
+   * Returns the configuration if all {@code roles} find every owner active and healthy, or null.
+   */
   static @Nullable Configuration findHealthyConfiguration(List<StatusReply.Role> roles) {
     return !roles.isEmpty()
             && roles.stream()
@@ -42,7 +44,8 @@ final class UnaskedOwners {
                     role ->
                         role.getPhase() == RolePhase.ROLE_ACTIVE
                             && role.getAtTarget()
-                            && role.getActiveOwnerCount() == role.getConfiguration().getRoute().getOwnersCount())
+                            && role.getActiveOwnerCount()
+                                == role.getConfiguration().getRoute().getOwnersCount())
         ? roles.get(0).getConfiguration()
         : null;
   }
@@ -55,8 +58,14 @@ final class UnaskedOwners {
     return new NodeStatus(
         owner,
         StatusReply.newBuilder()
-            .setZone(zoneHash == 0 ? "" : zoneNamesByHash.getOrDefault(zoneHash, "#" + Integer.toHexString(zoneHash)))
-            .setNode(PeerInfo.newBuilder().setPlacement(placement).setMachineId(Machines.getMachineId(configuration, position)))
+            .setZone(
+                zoneHash == 0
+                    ? ""
+                    : zoneNamesByHash.getOrDefault(zoneHash, "#" + Integer.toHexString(zoneHash)))
+            .setNode(
+                PeerInfo.newBuilder()
+                    .setPlacement(placement)
+                    .setMachineId(Machines.getMachineId(configuration, position)))
             .build());
   }
 }

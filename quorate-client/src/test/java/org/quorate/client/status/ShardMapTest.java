@@ -110,7 +110,8 @@ class ShardMapTest {
         StatusReply.Role.newBuilder()
             .setConfiguration(Configuration.newBuilder().setRoute(route.wire()))
             .setPhase(phase)
-            .setActiveOwnerCount(activeOwnerCount).setAtTarget(true);
+            .setActiveOwnerCount(activeOwnerCount)
+            .setAtTarget(true);
     nodes.put(
         owner.publicKey(), new NodeStatus(owner, StatusReply.newBuilder().addRoles(role).build()));
   }

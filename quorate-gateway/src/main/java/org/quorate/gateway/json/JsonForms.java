@@ -1,6 +1,5 @@
 package org.quorate.gateway.json;
 
-import com.google.common.collect.Lists;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -10,6 +9,7 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -210,9 +210,11 @@ public final class JsonForms {
       json.writeString(Shards.formatPrefix(shard));
     }
     json.writeEndArray();
-    writeStrings(json, "unknown_shards", Lists.transform(status.findUnknownShards(), Shards::formatPrefix));
+    writeStrings(
+        json, "unknown_shards", Lists.transform(status.findUnknownShards(), Shards::formatPrefix));
     json.writeNumberField("unasked_owner_count", status.unaskedOwnerCount());
-    Set<Configuration> closed = status.findClosedConfigurations(); writeArray(json, "shards", status.shards(), shard -> writeShard(json, status, closed, shard));
+    Set<Configuration> closed = status.findClosedConfigurations();
+    writeArray(json, "shards", status.shards(), shard -> writeShard(json, status, closed, shard));
     writeArray(
         json, "conflicts", status.findConflictingBranches(), branch -> writeBranch(json, branch));
     writeArray(json, "nodes", status.nodes(), node -> writeNode(json, node));

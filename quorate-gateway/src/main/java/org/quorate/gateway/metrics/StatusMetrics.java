@@ -62,8 +62,12 @@ public final class StatusMetrics {
         "shards_without_quorum",
         "Shards that cannot serve requests.",
         status.findShardsWithoutQuorum().size());
-    addGauge("shards_unknown", "Shards of which too few owners were asked in time.", status.findUnknownShards().size());
- addGauge( "shards_off_target",
+    addGauge(
+        "shards_unknown",
+        "Shards of which too few owners were asked in time.",
+        status.findUnknownShards().size());
+    addGauge(
+        "shards_off_target",
         "Shards with a missing owner or a handoff to make.",
         shards.stream().filter(shard -> !shard.isAtTarget()).count());
     addGauge(

@@ -41,8 +41,10 @@ public record RouteListing(Environment environment, RouteRequester requester) {
     }
   }
 
-  /** Returns whether {@code route} is as deep as those of a network of about 1,300 nodes or more. */
- public static boolean isOfLargeMap(Route route) {
+  /**
+   * Returns whether {@code route} is as deep as those of a network of about 1,300 nodes or more.
+   */
+  public static boolean isOfLargeMap(Route route) {
     return Shards.getDepth(route.getShard()) >= MIN_LARGE_DEPTH;
   }
 

@@ -366,7 +366,9 @@ public final class SimulatedClient extends SimulatedPeer {
 
   /** Returns what {@code quorate status} would print. */
   public NetworkStatus getNetworkStatus() {
-    return this.<NetworkStatus>startOperation(callback -> collectStatus(StatusCollector.Scope.HEALTH, callback)).awaitResult();
+    return this.<NetworkStatus>startOperation(
+            callback -> collectStatus(StatusCollector.Scope.HEALTH, callback))
+        .awaitResult();
   }
 
   private void collectStatus(StatusCollector.Scope scope, Consumer<NetworkStatus> callback) {
@@ -403,7 +405,10 @@ public final class SimulatedClient extends SimulatedPeer {
 
   private SimulatedRecovery createRecovery(RevivalSettlement.Options options) {
     cluster.getRecorder().subtractVersionFloors();
-    return new SimulatedRecovery(session.getContext(), callback -> collectStatus(StatusCollector.Scope.ALL_NODES, callback), options);
+    return new SimulatedRecovery(
+        session.getContext(),
+        callback -> collectStatus(StatusCollector.Scope.ALL_NODES, callback),
+        options);
   }
 
   /** Returns an unused ID. */

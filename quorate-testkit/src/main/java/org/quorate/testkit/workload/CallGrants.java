@@ -1,9 +1,9 @@
 package org.quorate.testkit.workload;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.Message;

@@ -1,6 +1,5 @@
 package org.quorate.testkit.workload;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.ShardRoute;
@@ -107,7 +107,11 @@ final class OutageDriver {
               Map<InetSocketAddress, Peer> livePeers = findLivePeers();
               selectVictims(share.index() == 0 ? outage.nodeCount() : 0, livePeers);
               Predicate<ByteString> isVictim = createVictimFilter();
- OutageLog.Entry entry = new OutageLog.Entry( name, interval, isVictim,
+              OutageLog.Entry entry =
+                  new OutageLog.Entry(
+                      name,
+                      interval,
+                      isVictim,
                       outage.kind() == RepairProfile.Kind.PARTITION,
                       OutageQuorums.computeQuorums(
                           isVictim, routes, ownerStatuses, livePeers.values()),

@@ -1,6 +1,5 @@
 package org.quorate.testkit.workload;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.testkit.history.ClientRange;
@@ -24,7 +24,8 @@ public final class OutageLog {
   record Entry(
       String name,
       Interval interval,
-      Predicate<ByteString> isVictim, boolean isPartition,
+      Predicate<ByteString> isVictim,
+      boolean isPartition,
       OutageQuorums quorums,
       CompletableFuture<Long> endMicros) {
     boolean cutsOffClient(ByteString clientKey) {

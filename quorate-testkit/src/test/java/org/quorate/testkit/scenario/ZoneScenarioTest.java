@@ -107,6 +107,16 @@ class ZoneScenarioTest extends Scenario {
   }
 
   @Test
+  void fullServersKeepTheirCopiesBesideVolunteersWithRoom() {
+    startZones("aaaBB");
+
+    listNodes("a").forEach(node -> node.getStorage().setDiskLimitBytes(1));
+    runSeconds(200);
+
+    assertThat(cluster.getOwners(KEY)).hasSize(5);
+  }
+
+  @Test
   void zoneOfCredentialOverridesThatOfNode() {
     startZones("abc");
 

@@ -47,7 +47,9 @@ class StatusDeadlineTest {
 
     StatusCollector.collectStatus(
         session,
-        process, StatusCollector.Scope.HEALTH, peers,
+        process,
+        StatusCollector.Scope.HEALTH,
+        peers,
         6_000,
         status -> reportMillis.add(process.getMonotonicMillis() - startMillis));
     queue.runFor(Duration.ofMinutes(5));

@@ -126,7 +126,8 @@ class SettlementObserverTest {
     OutageLog.Entry entry =
         new OutageLog.Entry(
             "partition",
-            new Interval(startMicros, startMicros + 45_000_000), victims::containsPeer,
+            new Interval(startMicros, startMicros + 45_000_000),
+            victims::containsPeer,
             /* isPartition= */ true,
             new OutageQuorums(List.of(), List.of(), List.of()),
             new CompletableFuture<>());

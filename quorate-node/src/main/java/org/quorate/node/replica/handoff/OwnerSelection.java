@@ -130,7 +130,8 @@ final class OwnerSelection {
     }
     // Where all disks are nearly full, fewer owners would lose copies and still take no write.
     boolean hasQuorumWithRoom =
-        countMachines(filterPeers(live, peer -> !peer.isNearDiskLimit())) >= MIN_QUORUM_SIZE;
+        countUsableMachines(filterPeers(live, peer -> !peer.isNearDiskLimit()), MIN_OWNER_COUNT)
+            >= MIN_QUORUM_SIZE;
     List<Candidate> useful =
         filterPeers(running, peer -> peer.health() != Health.UNWRITABLE || !hasQuorumWithRoom);
     int vacantCount = ownerCount - countUsableMachines(useful, ownerCount);
@@ -152,7 +153,7 @@ final class OwnerSelection {
             + getMaxVolunteerCount(ownerCount));
   }
 
-  /** Keeps as many leaving owners as it takes to give no named zone a new majority. */
+  /** Keeps as many leaving owners as it takes to give no zone a new majority. */
   private List<Candidate> repairOwners() {
     List<Candidate> kept = new ArrayList<>(liveOwners);
     List<Candidate> repaired = completeOwners(kept, owners.size());
@@ -161,7 +162,7 @@ final class OwnerSelection {
         ImmutableList.sortedCopyOf(
             Comparator.comparingInt(owner -> zones.count(owner.getZoneId())),
             filterPeers(owners, owner -> owner.health() == Health.LEAVING))) {
-      if (hasNamedZoneMajority(repaired) && !hasNamedZoneMajority(owners)) {
+      if (hasZoneMajority(repaired) && !hasZoneMajority(owners)) {
         kept.add(leaving);
         repaired = completeOwners(kept, owners.size());
       }
@@ -169,9 +170,8 @@ final class OwnerSelection {
     return repaired;
   }
 
-  private static boolean hasNamedZoneMajority(List<Candidate> owners) {
-    return OwnerLimits.countLargestZone(filterPeers(owners, Candidate::hasNamedZone))
-        > owners.size() / 2;
+  private static boolean hasZoneMajority(List<Candidate> owners) {
+    return OwnerLimits.countLargestZone(owners) > owners.size() / 2;
   }
 
   /** Adds other peers to {@code kept} or, failing that, the remaining owners. */

@@ -62,6 +62,15 @@ class OwnerSelectionTest {
         .noneMatch(Candidate::isFull);
   }
 
+  @Test
+  void leavingOwnerGivesNoZoneOfAddressMajority() {
+    List<Candidate> peers =
+        new ArrayList<>(createAddressZones(/* isOutsiderFull= */ false, 1, 3, 4));
+    peers.set(0, copyPeer(peers.get(0), Health.LEAVING, /* isOwner= */ true));
+
+    assertThat(runHandoffs(0, peers)).contains(peers.get(0));
+  }
+
   /** Returns the owners that no further handoff changes. */
   private static List<Candidate> runHandoffs(int seed, List<Candidate> initialPeers) {
     List<Candidate> peers = initialPeers;
@@ -75,7 +84,7 @@ class OwnerSelectionTest {
       peers =
           peers.stream()
               .filter(peer -> peer.isLive() || next.contains(peer))
-              .map(peer -> withOwnership(peer, next.contains(peer)))
+              .map(peer -> copyPeer(peer, peer.health(), next.contains(peer)))
               .toList();
     }
     throw new AssertionError(
@@ -199,14 +208,14 @@ class OwnerSelectionTest {
         new InetSocketAddress(InetAddresses.forString(address), 7000 + index));
   }
 
-  private static Candidate withOwnership(Candidate peer, boolean isOwner) {
+  private static Candidate copyPeer(Candidate peer, Health health, boolean isOwner) {
     return new Candidate(
         peer.peer(),
         peer.incarnation(),
         peer.machineId(),
         peer.placement(),
         peer.distance(),
-        peer.health(),
+        health,
         isOwner,
         peer.uptimeMillis(),
         peer.isFull(),
