@@ -24,8 +24,10 @@ These runs show no clear gain. With no CPU limit, a prototype raised the share i
 **What remains.**
 
 - The lost shard has the attempt's decision record. The record owners cannot tell a `COMMIT` that its lost majority has accepted from one that it has not, so any release could undo a reported commit.
+- A [staged commit](../staged-commit.md) whose record shard is lost, if its coordinator or its learner is gone, or if it has relays. Only they can have heard from that shard, so nobody else can tell whether the commit was reported.
 - A stored proposal of an earlier release waits for every shard of its writes.
 - A live coordinator waits longer for a voted or large write, or if it has met an overload.
 
 **Tests.** `LostShardScenarioTest#servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost` and `#servesRecordOfAcceptedCommitWhoseOtherRecordShardIsLost` pass.
-`#servesWrittenRecordWhoseDecisionShardIsLost` is expected to fail.
+The first of them uses a conditional proposal.
+`#servesWrittenRecordWhoseDecisionShardIsLost`, `#servesRecordOfStagedOrphanWhoseOtherRecordShardIsLost` and `RevivalScenarioTest#abandonsStagedAttemptWhoseWriteWasInFlightWithoutRevival` are expected to fail.

@@ -96,6 +96,11 @@ final class GatewayCommand implements Callable<Integer> {
       description = "Open watches, of up to 2 file descriptors each. Default: ${DEFAULT-VALUE}.")
   private int maxWatchCount;
 
+  @Option(
+      names = "--no-staged-commits",
+      description = "Commit half a round trip later, and lock fewer records if a shard is lost.")
+  private boolean disablesStagedCommits;
+
   @Mixin private LogOption logOption;
   @Spec private CommandSpec spec;
 
@@ -113,7 +118,11 @@ final class GatewayCommand implements Callable<Integer> {
             clientTimeout);
     Invite invite = inviteOption.getInvite();
     try (QuorateClient client =
-            QuorateClient.connect(invite, ClientOptions.DEFAULT.withTimeout(timeout));
+            QuorateClient.connect(
+                invite,
+                ClientOptions.DEFAULT
+                    .withTimeout(timeout)
+                    .withStagedCommits(!disablesStagedCommits));
         Gateway gateway = new Gateway(client, config)) {
       CompletableFuture<String> stopSignal =
           StopSignal.installHandlers(timeout.plus(clientTimeout).plus(EXIT_MARGIN));

@@ -72,7 +72,7 @@ class ClientTransportsTest {
           .containsPattern("\ntotal \\d+ ms, route .*, attempts [1-9]");
       assertThat(runCommand(invite, "time" + options, 0).output()).contains("time_ms");
       assertThat(runCommand(cluster.getInvite(), "status --json", 0).output())
-          .contains("\"release\":\"" + Release.VERSION + "\",\"wire_version\":6");
+          .contains("\"release\":\"" + Release.VERSION + "\",\"wire_version\":7");
     }
   }
 
@@ -102,7 +102,7 @@ class ClientTransportsTest {
       assertThat(
               runCommand(invite.withBootstrapAddresses(addresses), command + " --json", 5).output())
           .isEqualToIgnoringNewLines(
-              "{\"error\":\"incompatible_version\",\"local_wire_version\":6,\"remote_wire_version\":9}");
+              "{\"error\":\"incompatible_version\",\"local_wire_version\":7,\"remote_wire_version\":9}");
     }
   }
 

@@ -165,14 +165,14 @@ class HomeNodeTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 Membership.createClient(invite),
                 new Counters(),
-                TransportOptions.DEFAULT.withWireVersion(7));
+                TransportOptions.DEFAULT.withWireVersion(8));
         QuorateClient client =
             QuorateClient.connect(
                 invite.withBootstrapAddresses(List.of(newerNode.getLocalPeer().formatAddress())),
                 options)) {
       newerNode.start((sender, message) -> {});
       String expected =
-          "uses wire version 7, and this process uses version 6: upgrade this process";
+          "uses wire version 8, and this process uses version 7: upgrade this process";
 
       assertThatThrownBy(() -> client.getRecord("a")).hasMessageContaining(expected);
       assertThatThrownBy(() -> client.runTransaction(transaction -> transaction.put("a", "1")))

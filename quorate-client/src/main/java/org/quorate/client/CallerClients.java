@@ -94,7 +94,10 @@ public final class CallerClients implements AutoCloseable {
           converted.encode(),
           /* transactionId= */ null);
     }
-    ClientOptions options = ClientOptions.DEFAULT.withTimeout(serverClient.getTimeout());
+    ClientOptions options =
+        ClientOptions.DEFAULT
+            .withTimeout(serverClient.getTimeout())
+            .withStagedCommits(serverClient.getOptions().usesStagedCommits());
     EventLoop loop = loops.get(Math.floorMod(connectionCount.getAndIncrement(), loops.size()));
     ClientConnection connection =
         new ClientConnection(

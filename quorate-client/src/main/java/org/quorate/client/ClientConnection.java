@@ -169,6 +169,7 @@ final class ClientConnection {
             IdScope.fromInvite(invite),
             KeyLayout.fromGenesis(invite.getGenesis()));
     session.getCoordinator().setRetentionMillis(retentionMillis);
+    session.getCoordinator().setStagedCommitPermitted(options.usesStagedCommits());
     if (shared != null) {
       session.getRouteCache().setInterner(shared.routes()::intern);
     }

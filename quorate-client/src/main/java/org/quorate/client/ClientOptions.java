@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     time; true by default
  * @param localAddress the IP address that the socket binds, or null for every address
  * @param timingListener see {@link #withTimingListener}; null by default
+ * @param usesStagedCommits see {@link #withStagedCommits}; true by default
  */
 public record ClientOptions(
     Duration timeout,
@@ -25,10 +26,11 @@ public record ClientOptions(
     @Nullable Path stateDirectory,
     boolean usesOutbox,
     @Nullable InetAddress localAddress,
-    @Nullable Consumer<TransactionTimings> timingListener) {
+    @Nullable Consumer<TransactionTimings> timingListener,
+    boolean usesStagedCommits) {
   /** The options of {@link QuorateClient#connect(org.quorate.api.Invite)}. */
   public static final ClientOptions DEFAULT =
-      new ClientOptions(Duration.ofSeconds(20), 256, null, true, null, null);
+      new ClientOptions(Duration.ofSeconds(20), 256, null, true, null, null, true);
 
   /**
    * Validates the options.
@@ -47,19 +49,37 @@ public record ClientOptions(
   /** Returns a copy with another timeout. */
   public ClientOptions withTimeout(Duration timeout) {
     return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
+        timeout,
+        maxAsyncCallCount,
+        stateDirectory,
+        usesOutbox,
+        localAddress,
+        timingListener,
+        usesStagedCommits);
   }
 
   /** Returns a copy with another limit on asynchronous calls. */
   public ClientOptions withMaxAsyncCallCount(int maxAsyncCallCount) {
     return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
+        timeout,
+        maxAsyncCallCount,
+        stateDirectory,
+        usesOutbox,
+        localAddress,
+        timingListener,
+        usesStagedCommits);
   }
 
   /** Returns a copy that keeps its state in {@code stateDirectory}, which is created if needed. */
   public ClientOptions withStateDirectory(Path stateDirectory) {
     return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
+        timeout,
+        maxAsyncCallCount,
+        stateDirectory,
+        usesOutbox,
+        localAddress,
+        timingListener,
+        usesStagedCommits);
   }
 
   /**
@@ -68,13 +88,41 @@ public record ClientOptions(
    */
   public ClientOptions withTimingListener(@Nullable Consumer<TransactionTimings> timingListener) {
     return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
+        timeout,
+        maxAsyncCallCount,
+        stateDirectory,
+        usesOutbox,
+        localAddress,
+        timingListener,
+        usesStagedCommits);
   }
 
   /** Returns a copy with or without the outbox. */
   public ClientOptions withOutbox(boolean usesOutbox) {
     return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
+        timeout,
+        maxAsyncCallCount,
+        stateDirectory,
+        usesOutbox,
+        localAddress,
+        timingListener,
+        usesStagedCommits);
+  }
+
+  /**
+   * Returns a copy with or without staged commits. Without them a commit takes half a round trip
+   * longer, but its records never wait for another record's shard that has lost its quorum, and a
+   * revival can keep it although no owner has learned its outcome. A gateway has its own setting.
+   */
+  public ClientOptions withStagedCommits(boolean usesStagedCommits) {
+    return new ClientOptions(
+        timeout,
+        maxAsyncCallCount,
+        stateDirectory,
+        usesOutbox,
+        localAddress,
+        timingListener,
+        usesStagedCommits);
   }
 
   /**
@@ -82,6 +130,12 @@ public record ClientOptions(
    */
   public ClientOptions withLocalAddress(@Nullable InetAddress localAddress) {
     return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
+        timeout,
+        maxAsyncCallCount,
+        stateDirectory,
+        usesOutbox,
+        localAddress,
+        timingListener,
+        usesStagedCommits);
   }
 }

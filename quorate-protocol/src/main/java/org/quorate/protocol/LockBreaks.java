@@ -14,6 +14,15 @@ public final class LockBreaks {
   /** An owner starts no further break on a key with this many unsettled ones. */
   public static final int MAX_UNSETTLED_COUNT = 16;
 
+  /** With this many break registers on its node, an owner starts no further break. */
+  public static final int MAX_REGISTER_COUNT = 16_384;
+
+  /**
+   * With this many, an owner refuses staged commits. The recovery of STAGED cannot wait for room,
+   * and other breaks keep the rest.
+   */
+  public static final int MAX_REGISTER_COUNT_FOR_STAGED_COMMIT = MAX_REGISTER_COUNT / 2;
+
   private LockBreaks() {}
 
   /** Returns whether {@code register} has an accepted value. */
@@ -44,6 +53,11 @@ public final class LockBreaks {
   public static boolean isBrokenAt(Register register, long version) {
     LockBreak state = register.getLockBreak();
     return state.getChosen() && state.hasBrokenVersion() && version >= state.getBrokenVersion();
+  }
+
+  /** Returns whether a chosen break excludes the write that installs {@code version}. */
+  public static boolean excludesVersion(Register register, long version) {
+    return isBrokenAt(register, version - 1);
   }
 
   /** R5: returns the highest promise, and the chosen value or else that of the highest ballot. */

@@ -96,6 +96,7 @@ public final class RecordLock {
         .clearMaxTimestamp()
         .clearFirstEpoch()
         .clearHolders()
+        .clearPermitsStagedCommit()
         .build();
   }
 
@@ -187,6 +188,13 @@ public final class RecordLock {
     return new RecordLock(wire.toBuilder().setFirstEpoch(epoch));
   }
 
+  /** Notes that this owner's grant lets the coordinator stage its commit. */
+  public RecordLock permitStagedCommit() {
+    return permitsStagedCommit()
+        ? this
+        : new RecordLock(wire.toBuilder().setPermitsStagedCommit(true));
+  }
+
   /** Adds {@code holders} to the owners that are known to have stored this write. */
   public RecordLock addHolders(AcceptorSet holders) {
     return new RecordLock(
@@ -207,6 +215,7 @@ public final class RecordLock {
                 .setMaxTimestamp(Math.max(getMaxTimestamp(), source.getMaxTimestamp()))
                 .setFirstEpoch(Math.min(getFirstEpoch(), source.getFirstEpoch()))
                 .setProvisional(isProvisional() && source.isProvisional())
+                .setPermitsStagedCommit(permitsStagedCommit() || source.permitsStagedCommit())
                 .setCommitTimestamp(Math.max(getCommitTimestamp(), source.getCommitTimestamp()));
     if (source.hasChange() && !merged.hasChange()) {
       merged.setChange(source.getChange());
@@ -312,6 +321,11 @@ public final class RecordLock {
   /** See {@code LockRequest.Entry.unconditional}. */
   public boolean isUnconditional() {
     return wire.getUnconditional();
+  }
+
+  /** See {@code Lock.permits_staged_commit}. */
+  public boolean permitsStagedCommit() {
+    return wire.getPermitsStagedCommit();
   }
 
   /** See {@code LockRequest.Entry.ready}. */

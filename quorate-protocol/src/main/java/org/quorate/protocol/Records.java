@@ -146,15 +146,18 @@ public final class Records {
         "version %s is not the one that the change keeps the value of",
         record.getVersion());
     Change.Replace replace = lock.getChange().getReplace();
-    next.setWriter(lock.getAttemptId())
-        .clearUpdater()
-        .setVersion(Math.max(replace.getExpectedVersion() + 1, replace.getNewVersion()));
+    next.setWriter(lock.getAttemptId()).clearUpdater().setVersion(getInstalledVersion(replace));
     if (replace.hasValue()) {
       next.setValue(replace.getValue());
     } else if (replace.getDelete()) {
       next.clearValue();
     }
     return next.build();
+  }
+
+  /** Returns the version that the commit of {@code replace} installs. */
+  public static long getInstalledVersion(Change.Replace replace) {
+    return Math.max(replace.getExpectedVersion() + 1, replace.getNewVersion());
   }
 
   private static boolean canUpdate(Record record, Change change) {

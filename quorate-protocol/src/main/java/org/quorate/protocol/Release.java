@@ -6,7 +6,7 @@ public final class Release {
   public static final String VERSION = "0.4.0";
 
   /** Release 0.1.0 had version 1, and sends no notice of a mismatch. */
-  public static final int WIRE_VERSION = 6;
+  public static final int WIRE_VERSION = 7;
 
   private Release() {}
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.owner.Relays;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
@@ -60,7 +61,10 @@ public final class DecisionOwner {
   private final ReceiptTimers receiptTimers;
   private final RegisterAcceptor acceptor;
   private final JobWindow recoveries;
-  private final JobWindow writePushes;
+
+  /** For the steps of recoveries that wait for record shards. */
+  private final JobWindow recordCalls;
+
   private final Map<Long, OpenAttempt> attemptsById = new HashMap<>();
 
   /** Creates a decision owner that passes each outcome it learns to {@code onOutcome}. */
@@ -70,7 +74,7 @@ public final class DecisionOwner {
     this.receiptTimers = new ReceiptTimers(context);
     this.acceptor = new RegisterAcceptor(context, receiptTimers);
     this.recoveries = new JobWindow(context.peer(), MAX_RECOVERY_COUNT, RECOVERY_SLICE_MILLIS);
-    this.writePushes = new JobWindow(context.peer(), MAX_RECOVERY_COUNT, RECOVERY_SLICE_MILLIS);
+    this.recordCalls = new JobWindow(context.peer(), MAX_RECOVERY_COUNT, RECOVERY_SLICE_MILLIS);
   }
 
   /** Notes that {@code request} holds the receipt's lock. */
@@ -198,6 +202,11 @@ public final class DecisionOwner {
 
   public void handleOutcomeRequest(Peer sender, Message message) {
     OutcomeRequest request = message.getOutcomeRequest();
+    if (request.hasRenunciation()) {
+      // A member needs its own attempt for starts_recovery.
+      checkArgument(request.getStartsRecovery(), "a renunciation needs starts_recovery");
+      Peer.checkEncoding(request.getRenunciation().getLearner());
+    }
     if (sender.principal().isMember() && !request.getStartsRecovery()) {
       subscribeMember(sender, message);
     } else if (isOpen(
@@ -357,13 +366,20 @@ public final class DecisionOwner {
   }
 
   Timer submitWrites(ByteString receiptKey, WriteDelivery delivery, List<KeyChange> writes) {
-    delivery.submitJobs(writePushes, receiptTimers.getPriority(receiptKey), writes);
+    delivery.submitJobs(recordCalls, receiptTimers.getPriority(receiptKey), writes);
     return delivery::close;
+  }
+
+  Timer submitResolution(ByteString receiptKey, StagedResolution resolution, boolean isAwaited) {
+    resolution.submitJobs(
+        recordCalls,
+        isAwaited ? JobWindow.AWAITED_PRIORITY : receiptTimers.getPriority(receiptKey));
+    return resolution::close;
   }
 
   private static void checkRequest(RegisterRequest request) {
     Proposal proposal = request.getProposal();
-    List<ByteString> conditionKeys = Proposals.removeConditions(proposal).getConditionKeysList();
+    List<ByteString> conditionKeys = Proposals.listKeys(proposal);
     checkArgument(
         request.getBallot() > 0 || (request.getBallot() == 0 && request.hasProposal()),
         "invalid ballot %s",
@@ -378,14 +394,23 @@ public final class DecisionOwner {
       checkArgument(
           Shards.isValid(origin.getShard()), "invalid origin shard %s", origin.getShard());
     }
-    if (request.hasProposal()) {
+    ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
+    if (proposal.getDecision().hasStaged()) {
+      checkArgument(
+          request.getBallot() == Ballots.FIRST_PROPOSAL
+              && proposal.getWritesCount() == 1
+              && proposal.getConditionsCount() + proposal.getConditionKeysCount() == 0,
+          "STAGED needs ballot 0, one receipt and no condition; got ballot %s",
+          request.getBallot());
+      Proposals.checkStaged(proposal.getDecision(), receiptKey);
+    } else if (request.hasProposal()) {
       Records.checkDecision(proposal.getDecision());
     }
+    Relays.checkShards(proposal.getRelayShardsList());
     proposal.getBackupsList().forEach(Peer::checkEncoding);
     if (!proposal.getLearner().isEmpty()) {
       Peer.checkEncoding(proposal.getLearner());
     }
-    ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
     for (KeyChange write : proposal.getWritesList()) {
       checkArgument(
           write.getKey().equals(receiptKey) || Ballots.isRecovery(request.getBallot()),

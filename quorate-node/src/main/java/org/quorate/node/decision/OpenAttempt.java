@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.owner.Relays;
 import org.quorate.node.owner.Subscribers;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
@@ -33,6 +34,7 @@ import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.transaction.paxos.Proposals;
+import org.quorate.protocol.transaction.paxos.StagedProof;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.KeyChange;
@@ -76,6 +78,7 @@ final class OpenAttempt implements Recovery.Listener {
   private final long startMillis;
 
   private final OutcomeProof proof;
+  private final StagedProof stagedProof;
   private final Subscribers subscribers;
   private final ConditionVotes conditionVotes = new ConditionVotes();
   private final RefusedWriteCheck refusals;
@@ -116,6 +119,15 @@ final class OpenAttempt implements Recovery.Listener {
 
   private boolean hasAccepted;
 
+  /** The accepted value is STAGED, whose writes a live coordinator may still be sending. */
+  private boolean hasStaged;
+
+  /** The coordinator has stopped counting the staged proof, and this learner has, durably. */
+  private boolean isRenounced;
+
+  /** That of the latest recovery that has adopted STAGED, or null. */
+  private @Nullable StagedResolution resolution;
+
   /** Another owner has accepted the first proposal, so its conditions are met. */
   private boolean hasSeenAccept;
 
@@ -131,6 +143,7 @@ final class OpenAttempt implements Recovery.Listener {
     this.receiptKey = receiptKey;
     this.position = context.rows().getPosition(receiptKey);
     this.proof = new OutcomeProof(transactionId, peer::admitVoter);
+    this.stagedProof = new StagedProof(peer, transactionId);
     this.subscribers = new Subscribers(peer);
     // The holders of an unconfirmed attempt's locks ask the current owners.
     this.refusals =
@@ -143,7 +156,7 @@ final class OpenAttempt implements Recovery.Listener {
 
   // The coordinator is alive.
 
-  /** Postpones recovery. Once a value is accepted, recovery can only help. */
+  /** Postpones recovery. Once an outcome is accepted, recovery can only help. */
   void handleProgress(Peer sender, int requestedDelayMillis, ByteString encodedLearner) {
     coordinator = sender;
     activeMillis = peer.getMonotonicMillis() - startMillis;
@@ -166,7 +179,9 @@ final class OpenAttempt implements Recovery.Listener {
       isAnnouncementPending |= isLearner();
     }
     if (isAnnouncementPending) {
-      addKnownOwners(request.getProposal());
+      Proposal proposal = request.getProposal();
+      addKnownOwners(Lists.transform(proposal.getWritesList(), KeyChange::getKey));
+      addKnownOwners(Proposals.listKeys(proposal));
     }
     boolean hadAccepted = hasAccepted;
     if (request.getProposal().getConditionsCount() > 0 && !hasAccepted) {
@@ -206,6 +221,9 @@ final class OpenAttempt implements Recovery.Listener {
       if (votes.getNotify() && keysByVoter.size() < MAX_VOTER_COUNT) {
         addVoter(sender, vote.getKey());
       }
+      if (votes.getNotify() && votes.getOfferedTimestamp() == 0) {
+        stagedProof.addVote(vote);
+      }
       hasNewQuorum |=
           votes.getOfferedTimestamp() != 0
               && peer.admitVoter(peer.routes().computePosition(vote.getKey()), vote.getVoter())
@@ -216,11 +234,18 @@ final class OpenAttempt implements Recovery.Listener {
     }
     if (hasNewQuorum) {
       acceptIfConditionsMet();
+    } else if (findStagedCommit() != null) {
+      evaluateProof();
     }
   }
 
   void handleRegisterCopy(RegisterReply reply) {
     proof.addRegisterReply(reply);
+    stagedProof.addRegisterReply(reply);
+    if (StagedProof.isStagedAccept(reply) && !hasSeenAccept) {
+      // If the proposal is lost on its way here, a promise would end this learner's count.
+      handleActivity(recoveryDelayMillis);
+    }
     if (reply.getKind() == RegisterReply.Kind.ACCEPTED
         && reply.getBallot() == Ballots.FIRST_PROPOSAL) {
       hasSeenAccept = true;
@@ -256,6 +281,49 @@ final class OpenAttempt implements Recovery.Listener {
     if (message.getOutcomeRequest().getStartsRecovery() && state == State.LIVE) {
       handleTimeout();
     }
+    if (message.getOutcomeRequest().hasRenunciation()) {
+      handleRenunciation(message.getOutcomeRequest().getRenunciation());
+    }
+  }
+
+  /**
+   * Only the named node renounces, because {@link #learner} may be that of round 1. In the epoch of
+   * the receipt's grant it has not restarted since round 2 began, so it has forgotten no count.
+   */
+  private void handleRenunciation(OutcomeRequest.Renunciation renunciation) {
+    Replica replica = context.replicas().findVotingReplica(receiptKey, position);
+    if (!isRenounced
+        && isSelf(Peer.decode(renunciation.getLearner()))
+        && replica != null
+        && replica.getRoute().getId().toOrigin().equals(renunciation.getOrigin())) {
+      updateRegister(
+          Ballots.FIRST_RECOVERY,
+          null,
+          reply -> {
+            isRenounced = true;
+            if (resolution != null) {
+              resolution.handleRenunciation();
+            }
+          });
+    }
+  }
+
+  /**
+   * Returns the COMMIT that this learner has counted, or null. It never counts after the promise of
+   * a recovery ballot, which may be a renunciation, or once an outcome has replaced that promise.
+   */
+  private @Nullable Decision findStagedCommit() {
+    Decision commit = stagedProof.findCommit();
+    Replica replica =
+        commit == null ? null : context.replicas().findVotingReplica(receiptKey, position);
+    if (replica == null) {
+      return null;
+    }
+    LiveRow row = context.rows().getRow(receiptKey);
+    return Ballots.isRecovery(row.getPromisedBallot(attemptId))
+            || context.findOutcome(replica, row, attemptId) != null
+        ? null
+        : commit;
   }
 
   private void acceptIfConditionsMet() {
@@ -274,7 +342,8 @@ final class OpenAttempt implements Recovery.Listener {
   }
 
   private void evaluateProof() {
-    Decision decision = proof.findDecision();
+    Decision stagedCommit = findStagedCommit();
+    Decision decision = stagedCommit != null ? stagedCommit : proof.findDecision();
     if (decision != null) {
       refusals.submitOutcome(
           addressOutcome(
@@ -316,6 +385,7 @@ final class OpenAttempt implements Recovery.Listener {
     RegisterReply reply =
         owner.getAcceptor().updateRegister(replica, row, attemptId, ballot, proposal);
     hasAccepted |= reply.getKind() == RegisterReply.Kind.ACCEPTED;
+    hasStaged = reply.getRegister().getAccepted().hasStaged();
     context.store().sync(() -> publishReply(replica, proposal, reply, onReply));
   }
 
@@ -326,6 +396,14 @@ final class OpenAttempt implements Recovery.Listener {
       Consumer<Message> onReply) {
     Message message = Message.newBuilder().setRegisterReply(reply).build();
     onReply.accept(message);
+    if (proposal != null && StagedProof.isStagedAccept(reply)) {
+      // Subscribers get no part of a proof that the coordinator and the learner may renounce.
+      Set<Peer> recipients = new LinkedHashSet<>(selectCopyRecipients(replica, ImmutableList.of()));
+      Relays.findOwners(peer, proposal.getRelayShardsList())
+          .forEach(relay -> recipients.add(Peer.decode(relay)));
+      sendCopies(recipients, reply);
+      return;
+    }
     // A recovery that has delivered writes may have to withhold its COMMIT; see RefusedWriteCheck.
     if (!OutcomeProof.isEvidence(reply) || (proposal != null && proposal.getWritesCount() > 1)) {
       return;
@@ -337,12 +415,16 @@ final class OpenAttempt implements Recovery.Listener {
             ? reply.getBallot() > Ballots.FIRST_RECOVERY
             : Ballots.isRecovery(reply.getBallot());
     if (!isForRecovery) {
-      Set<Peer> copyRecipients =
+      sendCopies(
           selectCopyRecipients(
-              replica, proposal == null ? ImmutableList.of() : proposal.getBackupsList());
-      copyRecipients.forEach(
-          recipient -> peer.send(recipient, Message.newBuilder().setRegisterCopy(reply)));
+              replica, proposal == null ? ImmutableList.of() : proposal.getBackupsList()),
+          reply);
     }
+  }
+
+  private void sendCopies(Set<Peer> recipients, RegisterReply reply) {
+    recipients.forEach(
+        recipient -> peer.send(recipient, Message.newBuilder().setRegisterCopy(reply)));
   }
 
   /** Returns the learner, the backups, and one owner whose accept can stand in for a backup's. */
@@ -366,7 +448,7 @@ final class OpenAttempt implements Recovery.Listener {
 
   private void handleActivity(int requestedDelayMillis) {
     recoveryDelayMillis = OwnerContext.clampRecoveryDelay(requestedDelayMillis);
-    if (!hasAccepted && mayPostponeRecovery()) {
+    if ((!hasAccepted || (hasStaged && state == State.LIVE)) && mayPostponeRecovery()) {
       restartTimer();
     }
   }
@@ -486,6 +568,28 @@ final class OpenAttempt implements Recovery.Listener {
     ballot.resumeAfterDelivery(result);
   }
 
+  /** Frees the recovery's part of the window, like {@link #deliverWrites}. */
+  @Override
+  public void resolveStaged(Recovery ballot, Decision staged) {
+    recovery.cancel();
+    StagedResolution started =
+        new StagedResolution(
+            peer,
+            transactionId,
+            attemptId,
+            staged,
+            (result, origins) -> {
+              addKnownOwners(Proposals.listStagedKeys(staged));
+              recovery = ballot::close;
+              ballot.resumeAfterResolution(result, origins);
+            });
+    resolution = started;
+    recovery = owner.submitResolution(receiptKey, started, isAwaited);
+    if (isRenounced) {
+      started.handleRenunciation();
+    }
+  }
+
   @Override
   public void handleChosenOutcome(AttemptOutcome outcome) {
     refusals.submitOutcome(outcome);
@@ -570,11 +674,8 @@ final class OpenAttempt implements Recovery.Listener {
   }
 
   /** An owner that has missed the attempt fetches its commit. That is not worth a route lookup. */
-  private void addKnownOwners(Proposal proposal) {
-    for (ByteString key :
-        Iterables.concat(
-            Lists.transform(proposal.getWritesList(), KeyChange::getKey),
-            Proposals.removeConditions(proposal).getConditionKeysList())) {
+  private void addKnownOwners(List<ByteString> keys) {
+    for (ByteString key : keys) {
       ShardRoute route = peer.routes().findRoute(context.rows().getPosition(key));
       if (route != null) {
         route.owners().forEach(other -> addVoter(other, key));
@@ -593,6 +694,10 @@ final class OpenAttempt implements Recovery.Listener {
   }
 
   private boolean isLearner() {
-    return learner != null && learner.publicKey().equals(context.replicas().getSelf().publicKey());
+    return learner != null && isSelf(learner);
+  }
+
+  private boolean isSelf(Peer other) {
+    return other.publicKey().equals(context.replicas().getSelf().publicKey());
   }
 }

@@ -18,6 +18,7 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.AbortedReceipts;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.transaction.paxos.RegisterCall;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
@@ -29,20 +30,23 @@ import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
 
 /**
- * One try to settle an attempt without its coordinator: Paxos on its register. A COMMIT that an
- * earlier release has stored may carry writes, which are delivered between the two phases.
+ * One try to settle an attempt without its coordinator: Paxos on its register. Between the two
+ * phases it resolves STAGED, or delivers the writes that a COMMIT of an earlier release carries.
  *
  * <p>Invariant: a recovery proposes only values that no later ballot replaces: ABANDON, or a COMMIT
  * whose writes it has delivered, which it marks as irrevocable.
  *
  * <p>Invariant: once a revival or a fork may hide a break, a revocable COMMIT stays only if an
- * owner knows that outcome, or if each write already has a quorum.
+ * owner knows that outcome, or if each write already has a quorum. STAGED needs such an owner.
  */
 final class Recovery {
   /** Receives the end of each phase. */
   interface Listener extends RegisterCall.Listener {
     /** Phase 1 has adopted {@code commit}. {@link #resumeAfterDelivery} continues the ballot. */
     void deliverWrites(Recovery ballot, AttemptOutcome commit, List<KeyChange> writes);
+
+    /** Phase 1 has adopted {@code staged}. {@link #resumeAfterResolution} continues the ballot. */
+    void resolveStaged(Recovery ballot, Decision staged);
 
     /** Phase 2 has chosen {@code outcome}. */
     void handleChosenOutcome(AttemptOutcome outcome);
@@ -81,7 +85,7 @@ final class Recovery {
   /** Continues the ballot. ABANDON replaces a revocable COMMIT whose write is broken. */
   void resumeAfterDelivery(WriteDelivery.Result result) {
     if (result == WriteDelivery.Result.REFUSED) {
-      checkLostCommit(/* isMinorityAccept= */ false);
+      checkLostCommit(/* mayBeAbandoned= */ false);
       return;
     }
     if (result == WriteDelivery.Result.BROKEN && isRevocable()) {
@@ -89,6 +93,19 @@ final class Recovery {
       proposal.setDecision(Records.ABANDON).clearWrites();
     }
     markIrrevocable();
+    sendProposal();
+  }
+
+  /** Continues the ballot with the value that replaces STAGED, which relies on {@code origins}. */
+  void resumeAfterResolution(StagedResolution.Result result, Set<QuorumOrigin> origins) {
+    if (result == StagedResolution.Result.LOST) {
+      checkLostCommit(/* mayBeAbandoned= */ true);
+      return;
+    }
+    if (result == StagedResolution.Result.ABANDON) {
+      proposal.setDecision(Records.ABANDON).clearWrites().clearConditionKeys();
+    }
+    proposal.addAllOrigins(origins);
     sendProposal();
   }
 
@@ -116,10 +133,11 @@ final class Recovery {
           .addAllWrites(adopted.getWritesList())
           .addAllConditionKeys(adopted.getConditionKeysList());
     }
-    if (adopted != null
+    if (adopted != null && adopted.getAccepted().hasStaged()) {
+      adoptStaged(adopted);
+    } else if (adopted != null
         && Records.isCommit(adopted.getAccepted())
-        && Epochs.getGeneration(adopted.getAcceptedEpoch())
-            < Epochs.getGeneration(proposal.getPromiseEpoch())) {
+        && precedesRevival(adopted)) {
       checkLostCommit(
           adopted.getAcceptedEpoch() < promises.get(0).getMinorityRevivalEpoch()
               || !Records.commitsTransaction(adopted.getAccepted())
@@ -129,14 +147,32 @@ final class Recovery {
     }
   }
 
+  private void adoptStaged(Register adopted) {
+    Decision staged = adopted.getAccepted();
+    proposal
+        .setDecision(Proposals.toCommit(staged))
+        .addAllConditionKeys(Proposals.listStagedKeys(staged));
+    if (precedesRevival(adopted)) {
+      // Quorums prove nothing, because every store may be restored from before a renunciation.
+      checkLostCommit(/* mayBeAbandoned= */ true);
+    } else {
+      listener.resolveStaged(this, staged);
+    }
+  }
+
+  private boolean precedesRevival(Register adopted) {
+    return Epochs.getGeneration(adopted.getAcceptedEpoch())
+        < Epochs.getGeneration(proposal.getPromiseEpoch());
+  }
+
   /**
    * Checks a COMMIT that was accepted before a revival, or whose write is refused, against what the
    * owners of its keys know.
    *
-   * @param isMinorityAccept whether lost or restored owners could have chosen ABANDON. The ID may
+   * @param mayBeAbandoned whether lost or restored owners could have chosen ABANDON. The ID may
    *     then have been refused, so the attempt commits only if an owner shows that it has.
    */
-  private void checkLostCommit(boolean isMinorityAccept) {
+  private void checkLostCommit(boolean mayBeAbandoned) {
     Set<ByteString> keys = new LinkedHashSet<>(proposal.getConditionKeysList());
     listRecordWrites().forEach(write -> keys.add(write.getKey()));
     keys.remove(Keys.getReceiptKey(transactionId));
@@ -147,7 +183,7 @@ final class Recovery {
             // A confirmation may have raised the timestamp of the accepted proposal.
             proposal.setDecision(
                 proposal.getDecision().toBuilder().setCommitTimestamp(known.getCommitTimestamp()));
-          } else if (known != null || isMinorityAccept || lacksWrite(evidence)) {
+          } else if (known != null || mayBeAbandoned || lacksWrite(evidence)) {
             context.countEvent("unproven_commits_abandoned");
             proposal.setDecision(EXPIRING_ABANDON).clearWrites();
             proposal.clearConditionKeys().addAllConditionKeys(keys);

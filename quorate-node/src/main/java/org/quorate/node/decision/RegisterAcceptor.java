@@ -105,6 +105,9 @@ public final class RegisterAcceptor {
       reply.setMinorityRevivalEpoch(replica.getConfiguration().getMinorityRevivalEpoch());
     } else {
       next.clearWrites().clearConditionKeys().clearAcceptors();
+      if (next.getAccepted().hasStaged()) {
+        next.setAccepted(Proposals.omitStagedWrites(next.getAccepted()));
+      }
     }
     return reply.setRegister(next).build();
   }

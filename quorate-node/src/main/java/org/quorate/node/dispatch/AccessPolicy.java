@@ -251,8 +251,8 @@ public final class AccessPolicy {
     checkAllowed(!Ballots.isRecovery(request.getBallot()), "only nodes use recovery ballots");
     Proposal proposal = request.getProposal();
     checkAllowed(
-        !request.hasProposal() || proposal.getDecision().getCommitTimestamp() > 0,
-        "a coordinator proposes only COMMIT");
+        !request.hasProposal() || Proposals.getTimestamp(proposal.getDecision()) > 0,
+        "a coordinator proposes only COMMIT or STAGED");
     checkAllowed(proposal.getSerializedSize() <= MAX_PROPOSAL_BYTES, "the proposal is too large");
     for (KeyChange write : proposal.getWritesList()) {
       Change.Replace replace = write.getChange().getReplace();
@@ -266,7 +266,7 @@ public final class AccessPolicy {
           "the receipt is malformed");
     }
     // The learner and a revival contact the owners of these keys.
-    for (ByteString key : Proposals.removeConditions(proposal).getConditionKeysList()) {
+    for (ByteString key : Proposals.listKeys(proposal)) {
       if (!Keys.isReceiptOf(key, request.getTransactionId())) {
         checkLockable(member, key);
       }

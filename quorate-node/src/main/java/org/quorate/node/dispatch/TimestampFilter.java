@@ -7,6 +7,7 @@ import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 
@@ -100,7 +101,7 @@ public final class TimestampFilter {
       case OUTCOME_ANNOUNCEMENT ->
           message.getOutcomeAnnouncement().getDecision().getCommitTimestamp();
       case REGISTER_REQUEST ->
-          message.getRegisterRequest().getProposal().getDecision().getCommitTimestamp();
+          Proposals.getTimestamp(message.getRegisterRequest().getProposal().getDecision());
       case REPAIR ->
           message.getRepair().getRecordsList().stream()
               .mapToLong(Record::getTimestamp)

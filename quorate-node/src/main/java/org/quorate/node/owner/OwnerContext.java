@@ -13,6 +13,7 @@ import org.quorate.node.state.ReadMarks;
 import org.quorate.node.state.RowStore;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
@@ -72,6 +73,19 @@ public record OwnerContext(
   public static ByteString toReceiptKey(ByteString transactionId) {
     TransactionId.fromByteArray(transactionId.toByteArray());
     return Keys.getReceiptKey(transactionId);
+  }
+
+  /** Returns the decision of an attempt if a record's {@code row} or the cache shows it. */
+  public @Nullable Decision findRecordDecision(LiveRow row, long attemptId) {
+    Record record = row.getRecord();
+    // A timestamp proves nothing, because the rival of an abandoned attempt may have the same one.
+    if (Records.getAttemptId(record) == attemptId) {
+      return Records.createCommit(record.getTimestamp());
+    }
+    RecordLock lock = row.getLock(attemptId);
+    return lock != null && lock.isCommitted()
+        ? Records.createCommit(lock.getCommitTimestamp())
+        : recentDecisions.get(attemptId);
   }
 
   /** Returns the outcome of an attempt if the receipt's {@code row} or {@code replica} shows it. */

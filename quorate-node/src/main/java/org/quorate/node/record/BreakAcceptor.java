@@ -14,9 +14,13 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.QuorumOrigins;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.BreakReply;
 import org.quorate.protocol.wire.BreakRequest;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Register;
@@ -48,7 +52,7 @@ final class BreakAcceptor {
     BreakRequest request = message.getBreakRequest();
     Register requested = request.getRegister();
     ByteString key = request.getKey();
-    checkRequest(key, requested);
+    checkRequest(request);
     Replica replica =
         context
             .gate()
@@ -71,13 +75,20 @@ final class BreakAcceptor {
         onChosen.accept(row);
       }
     }
+    if (request.hasWrite() && next.getLockBreak().getKept()) {
+      // A chosen KEPT thus shows that a quorum has the write of a staged commit.
+      context.rows().mergeLock(key, RecordLock.decode(request.getWrite()));
+    }
     RecordLock lock = row.getLock(requested.getAttemptId());
     BreakReply.Builder reply =
         BreakReply.newBuilder()
             .setVoter(replica.getVoter())
             .setRegister(next)
-            .setVersion(row.getRecord().getVersion())
+            .setVersion(row.getStoredRecord().getVersion())
             .setHasChange(lock != null && lock.hasChange());
+    if (!LockBreaks.hasValue(requested) && lock != null && mayBeStaged(lock.getChange())) {
+      reply.setWrite(lock.encodeForMerge());
+    }
     context
         .store()
         .sync(
@@ -154,7 +165,22 @@ final class BreakAcceptor {
         && (state.getChosen() || request.getOrigin().getBranch() == replica.getVoter().getBranch());
   }
 
-  private static void checkRequest(ByteString key, Register register) {
+  private static boolean mayBeStaged(Change change) {
+    return Records.isSelfContained(change)
+        && change.getSerializedSize() <= Proposals.MAX_STAGED_BYTES;
+  }
+
+  private static void checkRequest(BreakRequest request) {
+    ByteString key = request.getKey();
+    Register register = request.getRegister();
+    Lock write = request.getWrite();
+    checkArgument(
+        !request.hasWrite()
+            || (write.getAttemptId() == register.getAttemptId()
+                && write.getTransactionId().equals(register.getLockBreak().getTransactionId())
+                && mayBeStaged(write.getChange())),
+        "the write of a break request is no staged write of attempt %s",
+        register.getAttemptId());
     checkArgument(
         key.size() <= Limits.MAX_KEY_BYTES && !Keys.isReceiptKey(key),
         "a break request must name a record");

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Table;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import org.quorate.node.owner.BreakBallot;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
@@ -35,9 +36,6 @@ final class LockBreaker {
 
   private static final int MAX_RUNNING_COUNT = 128;
   private static final long SLICE_MILLIS = 10_000;
-
-  /** With this many break registers on its node, a read lock waits for its decision shard. */
-  private static final int MAX_REGISTER_COUNT = 16_384;
 
   private final OwnerContext context;
   private final PeerContext peer;
@@ -216,7 +214,7 @@ final class LockBreaker {
           && !getRegister().getLockBreak().getChosen()
           && (getRegister().hasLockBreak()
               || row.countUnsettledBreaks() < LockBreaks.MAX_UNSETTLED_COUNT)
-          && context.rows().getBreakRegisterCount() < MAX_REGISTER_COUNT;
+          && context.rows().getBreakRegisterCount() < LockBreaks.MAX_REGISTER_COUNT;
     }
 
     private Register getRegister() {

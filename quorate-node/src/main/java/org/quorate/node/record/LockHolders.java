@@ -23,6 +23,7 @@ import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.runtime.DurationHistogram;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
+import org.quorate.protocol.transaction.paxos.StagedProof;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
@@ -188,6 +189,18 @@ final class LockHolders {
     return holder != null && (holder.isOverdue || holder.startsRecovery);
   }
 
+  /** Returns this owner's count as a relay, or null if {@code attemptId} has no undecided lock. */
+  @Nullable StagedProof findRelayProof(long attemptId) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    if (holder == null || context.recentDecisions().containsKey(attemptId)) {
+      return null;
+    }
+    if (holder.relayProof == null) {
+      holder.relayProof = new StagedProof(context.peer(), holder.transactionId);
+    }
+    return holder.relayProof;
+  }
+
   void notifyCoordinator(long attemptId, WaitNotice notice) {
     Holder holder = holdersByAttempt.get(attemptId);
     if (holder != null && holder.coordinator != null) {
@@ -283,6 +296,7 @@ final class LockHolders {
     private Timer timer = Timer.NONE;
     private Timer query = Timer.NONE;
     private @Nullable Peer coordinator;
+    private @Nullable StagedProof relayProof;
     private ByteString learner = ByteString.EMPTY;
     int subjectHash;
     private long startTimestamp = Long.MAX_VALUE;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.node.decision.DecisionOwner;
 import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.owner.Relays;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
@@ -103,6 +104,7 @@ final class LockService {
           request.getMemberTransactionId().size());
     }
     request.getBackupsList().forEach(Peer::checkEncoding);
+    Relays.checkShards(request.getRelayShardsList());
     if (!request.getLearner().isEmpty()) {
       Peer.checkEncoding(request.getLearner());
     }
@@ -112,6 +114,11 @@ final class LockService {
           entry.getKey().size() <= Limits.MAX_KEY_BYTES
               && LargeValues.getValue(change).size() <= Limits.MAX_VALUE_BYTES,
           "lock request exceeds a limit");
+      // A grant may be far larger than its request.
+      checkArgument(
+          request.getRelayShardsCount() == 0 || entry.getMode() == LockRequest.Mode.UPGRADE,
+          "a request with relay shards has an entry of mode %s",
+          entry.getMode());
       checkArgument(
           switch (entry.getMode()) {
             case READ, QUEUE -> !entry.hasChange() && !entry.hasValueReference();
@@ -244,9 +251,11 @@ final class LockService {
         message,
         Message.newBuilder().setVotes(body.setNetworkTimeMillis(peer.clock().getMillis())));
     Set<ByteString> recipients = listCopyRecipients(request);
+    Set<ByteString> relays = Relays.findOwners(peer, request.getRelayShardsList());
+    recipients.addAll(relays);
     if (!Iterables.any(
         votes, vote -> Escrow.permitsTimestamp(vote, Records.getOfferedTimestamp(request)))) {
-      // R11: the backups would not count these votes.
+      // R11: the backups and relays would not count these votes.
       recipients.retainAll(ImmutableList.of(request.getLearner()));
     }
     if (recipients.isEmpty()) {
@@ -259,8 +268,11 @@ final class LockService {
       body.setOfferedTimestamp(Records.getOfferedTimestamp(request));
     }
     for (ByteString recipient : recipients) {
-      Votes copy = body.setNotify(recipient.equals(request.getLearner())).build();
-      if (budget.admitCopy(recipient, copy)) {
+      Votes copy =
+          body.setNotify(recipient.equals(request.getLearner()))
+              .setForRelay(relays.contains(recipient))
+              .build();
+      if (copy.getForRelay() || budget.admitCopy(recipient, copy)) {
         peer.send(Peer.decode(recipient), Message.newBuilder().setVoteCopy(copy));
       } else {
         peer.countEvent("vote_copies_dropped");
@@ -444,7 +456,7 @@ final class LockService {
           .anyMatch(other -> other.vote.getKind() == Vote.Kind.WAITING && !other.waitsForSubject);
     }
 
-    /** Tells the younger attempts that this one waits for them, and asks for holders' outcomes. */
+    /** Tells the attempts ahead that this one waits for them, and asks for holders' outcomes. */
     private void reportWait(Replica replica, LiveRow row) {
       List<RecordLock> blockers;
       boolean needsOutcomes = vote.getKind() == Vote.Kind.WAITING;
@@ -465,9 +477,15 @@ final class LockService {
               .setVoter(replica.getVoter())
               .setWaiterAttemptId(request.getAttemptId())
               .setOverdue(isOverdue);
+      // A coordinator that knows of a waiter names relays, and announces its commit to this owner.
+      boolean informsPredecessors =
+          !isOverdue && vote.getPredecessorsCount() > 0 && context.peer().getCopyCount() > 1;
       for (RecordLock lock : blockers) {
         if (hasPriorityOver(lock) && !lock.isUnconditional()) {
           holders.notifyCoordinator(lock.getAttemptId(), notice.build());
+        } else if (informsPredecessors && !lock.isShared()) {
+          holders.notifyCoordinator(
+              lock.getAttemptId(), notice.clone().setOnlyInforms(true).build());
         }
         if (needsOutcomes) {
           holders.requestOutcome(lock.getAttemptId());

@@ -157,7 +157,7 @@ final class LockVoter {
       if (Records.isShared(entry.getChange())) {
         describeSharedLocks(row, request, entry.getChange(), vote);
       } else if (Records.isRecordRead(entry)) {
-        describeRecord(row, predecessors, vote);
+        describeRecord(row, predecessors, vote.setRefusesStagedCommit(!lock.permitsStagedCommit()));
       }
     }
     return vote;

@@ -2,7 +2,6 @@ package org.quorate.node.record;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
@@ -14,7 +13,6 @@ import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeEvidenceReply;
 import org.quorate.protocol.wire.OutcomeEvidenceRequest;
-import org.quorate.protocol.wire.Record;
 
 /** Tells a revived decision shard what this owner's rows and cache show of an attempt's outcome. */
 final class OutcomeEvidenceService {
@@ -46,7 +44,7 @@ final class OutcomeEvidenceService {
       LiveRow row = context.rows().getRow(entry.getKey(), position);
       RecordLock lock = row.getLock(request.getAttemptId());
       answer.setHasWrite(lock != null && isUnbrokenWrite(replica, row, lock));
-      Decision decision = findDecision(row, request);
+      Decision decision = context.findRecordDecision(row, request.getAttemptId());
       reply.addEntries(decision == null ? answer : answer.setDecision(decision));
     }
     if (reply.getEntriesCount() > 0) {
@@ -62,17 +60,5 @@ final class OutcomeEvidenceService {
         || (lock.hasChange()
             && !replica.getConfiguration().hasPendingRevival()
             && !LockBreaks.blocksVotes(row.getBreakRegister(lock.getAttemptId())));
-  }
-
-  private @Nullable Decision findDecision(LiveRow row, OutcomeEvidenceRequest request) {
-    Record record = row.getRecord();
-    // A timestamp proves nothing, because the rival of an abandoned attempt may have the same one.
-    if (Records.getAttemptId(record) == request.getAttemptId()) {
-      return Records.createCommit(record.getTimestamp());
-    }
-    RecordLock lock = row.getLock(request.getAttemptId());
-    return lock != null && lock.isCommitted()
-        ? Records.createCommit(lock.getCommitTimestamp())
-        : context.recentDecisions().get(request.getAttemptId());
   }
 }

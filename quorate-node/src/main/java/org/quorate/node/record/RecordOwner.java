@@ -33,6 +33,7 @@ import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Votes;
 
 /**
  * The owner of records: reads, locks, and the outcomes that end them.
@@ -65,6 +66,7 @@ public final class RecordOwner {
   private final RecordRepairer repairer;
   private final BreakAcceptor breaks;
   private final DecisionOwner decisions;
+  private final CommitRelay relay;
   private final AppliedCommits appliedCommits;
   private final DurableReplies replies;
   private final ActivityMeter activity = new ActivityMeter();
@@ -88,6 +90,7 @@ public final class RecordOwner {
     repairer = new RecordRepairer(context, replies);
     breaks = new BreakAcceptor(context, holders, repairer, this::releaseRow);
     decisions = new DecisionOwner(context, this::applyOutcome);
+    relay = new CommitRelay(context.peer(), holders, this::applyOutcome);
     voter = new LockVoter(context, holders);
     lockRequests = new LockService(context, holders, voter, repairer, breaker, decisions);
     context.rows().setMergeListener(this::handleMerge);
@@ -119,8 +122,9 @@ public final class RecordOwner {
         .put(Message.BodyCase.DELEGATION_NOTICE, decisions::handleDelegationNotice)
         .put(Message.BodyCase.PROGRESS, decisions::handleProgress)
         .put(Message.BodyCase.REGISTER_REQUEST, decisions::handleRegisterRequest)
-        .put(Message.BodyCase.VOTE_COPY, decisions::handleVoteCopy)
-        .put(Message.BodyCase.REGISTER_COPY, decisions::handleRegisterCopy)
+        .put(Message.BodyCase.VOTE_COPY, this::handleVoteCopy)
+        .put(Message.BodyCase.REGISTER_COPY, this::handleRegisterCopy)
+        .put(Message.BodyCase.STAGED_WRITE_REQUEST, new StagedWriteService(context)::handleRequest)
         .put(Message.BodyCase.OUTCOME_REQUEST, decisions::handleOutcomeRequest)
         .put(
             Message.BodyCase.OUTCOME_EVIDENCE_REQUEST,
@@ -155,6 +159,19 @@ public final class RecordOwner {
   /** Returns the recent commits that held a lock on this node. */
   public Activity getActivity() {
     return activity.getActivity(context.peer().clock().getMillis());
+  }
+
+  private void handleVoteCopy(Peer sender, Message message) {
+    Votes votes = message.getVoteCopy();
+    if (votes.getNotify() || !votes.getForRelay()) {
+      decisions.handleVoteCopy(sender, message);
+    }
+    relay.handleVoteCopy(votes);
+  }
+
+  private void handleRegisterCopy(Peer sender, Message message) {
+    decisions.handleRegisterCopy(sender, message);
+    relay.handleRegisterCopy(message.getRegisterCopy());
   }
 
   private void admitLockRequest(Peer sender, Message message) {

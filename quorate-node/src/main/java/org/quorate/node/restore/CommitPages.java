@@ -14,6 +14,7 @@ import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.CommitListRequest;
 import org.quorate.protocol.wire.Receipt;
@@ -79,7 +80,7 @@ final class CommitPages {
       for (Register register : row.getRegisters()) {
         byteCount +=
             register.getSerializedSize()
-                + (1L + register.getConditionKeysCount()) * Keys.TRANSACTION_ID_BYTES;
+                + (1L + listKeys(register).size()) * Keys.TRANSACTION_ID_BYTES;
       }
       if (byteCount > PAGE_BYTES) {
         return row.getPosition() + 1;
@@ -105,12 +106,18 @@ final class CommitPages {
     ByteString transactionId = Keys.getTransactionId(row.getKey());
     for (Register register : row.getRegisters()) {
       addEntry(transactionId, ByteString.EMPTY, 0, register.getAttemptId());
-      for (ByteString key : register.getConditionKeysList()) {
+      for (ByteString key : listKeys(register)) {
         if (!Keys.isReceiptKey(key)) {
           addEntry(transactionId, key, 0, register.getAttemptId());
         }
       }
     }
+  }
+
+  private static List<ByteString> listKeys(Register register) {
+    return register.getAccepted().hasStaged()
+        ? Proposals.listStagedKeys(register.getAccepted())
+        : register.getConditionKeysList();
   }
 
   private boolean isFull() {

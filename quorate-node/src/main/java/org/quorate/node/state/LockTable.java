@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.VersionFloors;
@@ -146,6 +147,9 @@ public final class LockTable {
     }
     if (Records.isRecordRead(entry)) {
       readMarks.raiseMark(row.position, request.getReadBound());
+      if (rows.getBreakRegisterCount() < LockBreaks.MAX_REGISTER_COUNT_FOR_STAGED_COMMIT) {
+        lock = lock.permitStagedCommit();
+      }
     }
     updateLock(row, lock);
     return lock;

@@ -292,6 +292,15 @@ public final class RowStore {
     listener.accept(row);
   }
 
+  /** Merges a peer's {@code lock} on {@code key}. */
+  public void mergeLock(ByteString key, RecordLock lock) {
+    mergeRow(
+        Row.newBuilder()
+            .setRecord(Record.newBuilder().setKey(key))
+            .addLocks(lock.encodeForMerge())
+            .build());
+  }
+
   /** Deletes a row that this node no longer has to keep. */
   public void deleteRow(ByteString key) {
     LiveRow cached = rowsByKey.get(key);

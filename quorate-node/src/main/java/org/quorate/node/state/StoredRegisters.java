@@ -21,6 +21,6 @@ final class StoredRegisters {
   }
 
   private static boolean isEmpty(Decision decision) {
-    return !Records.isCommit(decision) && !decision.getAbandon();
+    return !Records.isCommit(decision) && !decision.getAbandon() && !decision.hasStaged();
   }
 }

@@ -22,7 +22,7 @@ import org.quorate.protocol.runtime.KeyRange;
 final class RowTable implements Closeable {
 
   /** Covers the row table, the redo log and their values. */
-  static final long FORMAT_VERSION = 5;
+  static final long FORMAT_VERSION = 6;
 
   /**
    * The versions after this one only add fields and kinds of entry, so its stores open in place.

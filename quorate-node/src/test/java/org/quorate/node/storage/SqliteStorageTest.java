@@ -196,15 +196,15 @@ class SqliteStorageTest extends SqliteStorageContract {
   @Test
   void refusesNewerFormatVersionWithoutCallingItCorrupt() throws IOException {
     closeStorage();
-    long checksum = Database.computeChecksum(6, Longs.toByteArray(0), Longs.toByteArray(0));
+    long checksum = Database.computeChecksum(7, Longs.toByteArray(0), Longs.toByteArray(0));
     try (Connection connection = engine.openDatabase(directory.resolve("rows.db"))) {
       connection.execute(
-          "UPDATE checkpoint SET format_version = 6, digest = 0, checksum = ?", checksum);
+          "UPDATE checkpoint SET format_version = 7, digest = 0, checksum = ?", checksum);
     }
 
     assertThatThrownBy(this::crashAndReopen)
         .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("has format version 6, but this release reads only versions up to 5");
+        .hasMessageContaining("has format version 7, but this release reads only versions up to 6");
   }
 
   @ParameterizedTest

@@ -37,6 +37,7 @@ final class CallAttempts {
 
   private final PeerContext context;
   private final TransactionId id;
+  private final TransactionBody body;
   private final ByteString memberTransactionId;
 
   private final Attempt.Listener listener;
@@ -79,6 +80,7 @@ final class CallAttempts {
       Runnable onRenewalDue) {
     this.context = context;
     this.id = id;
+    this.body = body;
     this.memberTransactionId = body.getMemberTransactionId();
     setTimeout(timeoutMillis);
     this.listener = listener;
@@ -132,7 +134,8 @@ final class CallAttempts {
             snapshotTimestamp,
             admission,
             /* isUnprompted= */ false,
-            memberTransactionId);
+            memberTransactionId,
+            body.permitsStagedCommit());
     openAttempt = new Attempt(context, plan, listener);
     return openAttempt;
   }

@@ -70,6 +70,7 @@ public final class Coordinator {
   private final WatchRegistry watches;
   private final PageSources pageSources;
   private boolean isExemptFromShedding;
+  private boolean permitsStagedCommit = true;
   private long retentionMillis = Long.MAX_VALUE;
 
   /** Creates a coordinator with no call in progress. */
@@ -97,6 +98,11 @@ public final class Coordinator {
    */
   public void exemptFromShedding() {
     isExemptFromShedding = true;
+  }
+
+  /** Sets whether later calls may use staged commits, as they do by default. */
+  public void setStagedCommitPermitted(boolean isPermitted) {
+    permitsStagedCommit = isPermitted;
   }
 
   /** Makes this coordinator expire the foreign IDs that are older than {@code retentionMillis}. */
@@ -344,7 +350,7 @@ public final class Coordinator {
       long timeoutMillis,
       TransactionBody body,
       Consumer<TransactionResult> callback) {
-    ObservedBody observedBody = new ObservedBody(body, watches);
+    ObservedBody observedBody = new ObservedBody(body, watches, permitsStagedCommit);
     Deadline deadline =
         new Deadline(timeoutMillis, () -> callback.accept(new TransactionResult.Unknown(id)));
     Consumer<TransactionResult> onResult =
@@ -419,7 +425,7 @@ public final class Coordinator {
       long timeoutMillis,
       TransactionBody body,
       Consumer<TransactionResult> callback) {
-    ObservedBody observedBody = new ObservedBody(body, watches);
+    ObservedBody observedBody = new ObservedBody(body, watches, permitsStagedCommit);
     boolean isFirstUse = ids.markUsed(id);
     long deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
     Consumer<TransactionResult> onResult =
@@ -579,7 +585,7 @@ public final class Coordinator {
 
   /** Resolves {@code id} as an ID of this network. */
   void abortId(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
-    ObservedBody body = new ObservedBody(TransactionContext::cancel, watches);
+    ObservedBody body = new ObservedBody(TransactionContext::cancel, watches, permitsStagedCommit);
     TransactionCall call =
         new TransactionCall(
             context,

@@ -386,6 +386,11 @@ public final class DelegatedCall implements TransactionBody {
   }
 
   @Override
+  public boolean permitsStagedCommit() {
+    return step.permitsStagedCommit();
+  }
+
+  @Override
   public Principal getDelegator() {
     return step.getMember();
   }

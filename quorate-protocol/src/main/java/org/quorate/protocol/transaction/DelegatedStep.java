@@ -198,6 +198,10 @@ public final class DelegatedStep {
     return Longs.constrainToRange(header.getMaxSilenceMillis(), 0, MAX_TIMEOUT_MILLIS);
   }
 
+  boolean permitsStagedCommit() {
+    return !header.getRefusesStagedCommit();
+  }
+
   long getHoldMillis() {
     return header.getHoldMillis();
   }

@@ -145,6 +145,7 @@ final class Delegation {
     startStep(
         DelegationRequest.newBuilder()
             .setKind(Kind.READ)
+            .setRefusesStagedCommit(!body.permitsStagedCommit())
             .addAllReads(DelegationCodec.encodeReads(keys, records))
             .addAllDeclaredKeys(
                 Collections2.transform(Sets.difference(declaredKeys, keys), Keys::decodeKey)),
@@ -184,6 +185,7 @@ final class Delegation {
         DelegationRequest.newBuilder()
             .setKind(Kind.COMMIT)
             .setRequestFingerprint(fingerprint)
+            .setRefusesStagedCommit(!body.permitsStagedCommit())
             .addAllEntries(DelegationCodec.encodeRequest(request, readRecords)),
         admission,
         records -> callback.accept(new TransactionResult.Unknown(id)),

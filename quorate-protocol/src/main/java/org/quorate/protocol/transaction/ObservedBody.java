@@ -12,6 +12,7 @@ import org.quorate.protocol.transaction.watch.WatchRegistry;
 final class ObservedBody implements TransactionBody {
   private final TransactionBody body;
   private final WatchRegistry watches;
+  private final boolean permitsStagedCommit;
 
   /** The keys of every execution that has submitted a request. */
   private final Set<String> submittedKeys = new HashSet<>();
@@ -19,9 +20,10 @@ final class ObservedBody implements TransactionBody {
   /** While it is not known, only a read that begins later is known to have the commit. */
   private long commitTimestamp = Long.MAX_VALUE;
 
-  ObservedBody(TransactionBody body, WatchRegistry watches) {
+  ObservedBody(TransactionBody body, WatchRegistry watches, boolean permitsStagedCommit) {
     this.body = body;
     this.watches = watches;
+    this.permitsStagedCommit = permitsStagedCommit;
   }
 
   Set<String> getSubmittedKeys() {
@@ -55,6 +57,11 @@ final class ObservedBody implements TransactionBody {
   @Override
   public boolean hasFixedRequest() {
     return body.hasFixedRequest();
+  }
+
+  @Override
+  public boolean permitsStagedCommit() {
+    return permitsStagedCommit;
   }
 
   @Override

@@ -77,6 +77,11 @@ public interface TransactionBody {
     return ImmutableMap.of();
   }
 
+  /** Returns whether the call's attempts, and those of its delegate, may be staged commits. */
+  default boolean permitsStagedCommit() {
+    return true;
+  }
+
   default PhaseObserver getPhaseObserver() {
     return PhaseObserver.NONE;
   }

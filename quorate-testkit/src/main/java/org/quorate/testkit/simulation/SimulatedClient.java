@@ -87,6 +87,11 @@ public final class SimulatedClient extends SimulatedPeer {
     return session;
   }
 
+  /** Sets whether later calls may use staged commits. */
+  public void setStagedCommitPermitted(boolean isPermitted) {
+    session.getCoordinator().setStagedCommitPermitted(isPermitted);
+  }
+
   /** Returns whether the invite or a cached route has the current address of a running node. */
   public boolean hasRunningNodeAddress() {
     Stream<Peer> cachedOwners =

@@ -91,6 +91,7 @@ public final class SimulatedCluster {
   private final DurabilityInvariant durability = new DurabilityInvariant();
   private final List<MessageObserver> agreementInvariants = new ArrayList<>();
   private IdScope idScope = IdScope.WITHOUT_INVITE;
+  private boolean permitsStagedCommit = true;
   private List<Double> cpuSlowdowns = List.of(0.0);
   private @Nullable List<SimulatedNode> bootstrapNodes;
   private Consumer<SimulatedNode> nodeSetup = node -> {};
@@ -187,8 +188,15 @@ public final class SimulatedCluster {
         network.addHost("client-" + clients.size(), Identity.generate(createRandom()));
     host.setPrincipal(principal);
     SimulatedClient client = new SimulatedClient(this, host);
+    client.setStagedCommitPermitted(permitsStagedCommit);
     clients.add(client);
     return client;
+  }
+
+  /** Sets whether the later calls of all present and future clients may use staged commits. */
+  public void setStagedCommitPermitted(boolean isPermitted) {
+    permitsStagedCommit = isPermitted;
+    clients.forEach(client -> client.setStagedCommitPermitted(isPermitted));
   }
 
   IdScope getIdScope() {

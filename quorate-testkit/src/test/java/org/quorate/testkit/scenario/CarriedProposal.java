@@ -100,6 +100,7 @@ public final class CarriedProposal implements MessageObserver {
   }
 
   private void start() {
+    cluster.setStagedCommitPermitted(false);
     cluster.getNetwork().addObserver(this);
     cluster.dropMessages(envelope -> isReplaced(envelope.message()));
   }

@@ -36,6 +36,11 @@ class ConditionalWriteScenarioTest extends Scenario {
 
   private SimulatedClient coordinator;
 
+  @Override
+  boolean permitsStagedCommit() {
+    return false;
+  }
+
   @BeforeEach
   void startPeers() {
     startCluster(3);

@@ -12,6 +12,7 @@ import static org.quorate.testkit.scenario.ForgedMessages.encodeText;
 import static org.quorate.testkit.scenario.NodeState.getCount;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.net.InetAddress;
@@ -25,14 +26,19 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.DelegationCodec;
 import org.quorate.protocol.transaction.RequestFingerprint;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.DelegationRequest;
 import org.quorate.protocol.wire.Handoff;
@@ -44,9 +50,11 @@ import org.quorate.protocol.wire.Progress;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.protocol.wire.RelayShard;
 import org.quorate.protocol.wire.Repair;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.RouteRequest;
+import org.quorate.protocol.wire.StagedCommit;
 import org.quorate.protocol.wire.StatusRequest;
 import org.quorate.protocol.wire.ValueOffer;
 import org.quorate.protocol.wire.ValuePiece;
@@ -143,6 +151,51 @@ final class DishonestClientScenarioTest extends MemberScenario {
   }
 
   @Test
+  void cannotStageForeignKey() {
+    assertDenied(createStaged(BAN, eve.getTimestamp()), "right write");
+  }
+
+  @Test
+  void cannotStageFutureTimestamp() {
+    sendAndWait(createLock(own, encodeText(CALENDAR), LockRequest.Mode.READ, null));
+    sendAndWait(
+        createLock(own, encodeText(CALENDAR), LockRequest.Mode.UPGRADE, createPut(1, "eve")));
+
+    sendAndWait(createStaged(CALENDAR, 1L << 61));
+
+    verifyChanges(Map.of());
+  }
+
+  @Test
+  void stagedWriteWithoutReadLockLeavesNoBreakRegister() {
+    sendAndWait(createStaged(CALENDAR, eve.getTimestamp()));
+    runSeconds(5);
+
+    assertThat(cluster.sumCounters())
+        .containsKey("staged_resolutions")
+        .doesNotContainKey("staged_break_ballots");
+    verifyChanges(Map.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cannotDirectManyCopiesToRelays(boolean isRead) {
+    LockRequest.Builder request =
+        (isRead ? createLock(own, encodeText(CALENDAR), LockRequest.Mode.READ, null) :
+        createLock(own, encodeText(CALENDAR), LockRequest.Mode.UPGRADE, createPut(1, "eve")))
+            .getLockRequest()
+            .toBuilder()
+            .addAllRelayShards(
+                Collections.nCopies(
+                    isRead ? 1 : Proposals.MAX_RELAY_SHARD_COUNT + 1, RelayShard.getDefaultInstance()));
+    List<Envelope> copies = watchMessages(StagedMessages.VOTE_COPY);
+
+    sendAndWait(Message.newBuilder().setLockRequest(request));
+
+    assertThat(copies).isEmpty();
+  }
+
+  @Test
   void cannotExhaustBallotsOrVersions() {
     assertDenied(createProposal(own, Long.MAX_VALUE, CALENDAR), "recovery ballots");
     assertDenied(
@@ -234,8 +287,11 @@ final class DishonestClientScenarioTest extends MemberScenario {
         startCommit(ada, id, TransactionRequest.newBuilder().put(CALENDAR, "ada").build()));
   }
 
-  @Test
-  void subscriptionRevealsNoKeyValueOrFingerprint() {
+  /** A subscriber gets the accepts of a conditional proposal, and none of STAGED. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void subscriptionRevealsNoKeyValueOrFingerprint(boolean isStaged) {
+    cluster.setStagedCommitPermitted(isStaged);
     TransactionRequest request =
         TransactionRequest.newBuilder().put(CALENDAR, "ada").put(SECRET, "4712").build();
     MessageRule proposals = holdMessages(PROPOSAL);
@@ -254,8 +310,12 @@ final class DishonestClientScenarioTest extends MemberScenario {
         Message.newBuilder()
             .setOutcomeRequest(createQuery(honest).setTransactionId(own.transactionId())));
 
+    assertThat(
+            Iterables.any(
+                eve.getReceivedMessages(), envelope -> envelope.message().hasRegisterReply()))
+        .isEqualTo(!isStaged);
     assertThat(eve.getReceivedMessages())
-        .anyMatch(envelope -> envelope.message().hasRegisterReply());
+        .anyMatch(envelope -> envelope.message().hasOutcomeReply());
     ByteString fingerprint =
         ByteString.copyFrom(
             Longs.toByteArray(Long.reverseBytes(RequestFingerprint.computeFingerprint(request))));
@@ -767,6 +827,25 @@ final class DishonestClientScenarioTest extends MemberScenario {
                 .setExpiresAtMillis(Long.MAX_VALUE)
                 .setRecoveryDelayMillis(Integer.MAX_VALUE)
                 .addEntries(change == null ? entry : entry.setChange(change)));
+  }
+
+  private Message.Builder createStaged(String key, long timestamp) {
+    StagedCommit.Builder staged =
+        StagedCommit.newBuilder()
+            .setTimestamp(timestamp)
+            .addWrites(
+                StagedCommit.Write.newBuilder()
+                    .setKey(encodeText(key))
+                    .setVersion(2)
+                    .setLockOrigin(ShardRoute.decode(getRoute()).getId().toOrigin()));
+    RegisterRequest request = createProposal(own, 0, key).getRegisterRequest();
+    return Message.newBuilder()
+        .setRegisterRequest(
+            request.toBuilder()
+                .setProposal(
+                    request.getProposal().toBuilder()
+                        .clearConditionKeys()
+                        .setDecision(Decision.newBuilder().setStaged(staged))));
   }
 
   private Message.Builder createProposal(AttemptName attempt, long ballot, String key) {

@@ -35,6 +35,7 @@ import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.transaction.paxos.StagedProof;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Message;
@@ -141,9 +142,16 @@ class ForkedLockScenarioTest extends ForkScenario {
 
   /** The partition ends in the second phase of a recovery, or in the delivery of its writes. */
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "true, true"})
-  void recoveryOnForkOverwritesNoRecordOfChosenChain(boolean isCarried, boolean endsInDelivery) {
+  @CsvSource({
+    "false, false, false",
+    "true, false, false",
+    "true, true, false",
+    "false, false, true"
+  })
+  void recoveryOnForkOverwritesNoRecordOfChosenChain(
+      boolean isCarried, boolean endsInDelivery, boolean isStaged) {
     startForkAtVersionFour(7, /* forkHandoffCount= */ 1);
+    cluster.setStagedCommitPermitted(isStaged);
     Predicate<Envelope> toFork = matchRecipients(nodeA, nodeB);
     dropMessages(ANNOUNCEMENT.or(matchMessage(Message::hasRegisterCopy)).and(toFork));
     dropMessages(REGISTER_REPLY.and(matchRecipients(forkClient)));
@@ -158,7 +166,10 @@ class ForkedLockScenarioTest extends ForkScenario {
         watchMessages(
             matchMessage(
                 message ->
-                    Records.isCommit(message.getRegisterReply().getRegister().getAccepted())));
+                    isStaged
+                        ? StagedProof.isStagedAccept(message.getRegisterReply())
+                        : Records.isCommit(
+                            message.getRegisterReply().getRegister().getAccepted())));
     Call call = startTransaction(forkClient, createReadAndCommit(KEY, createPutAfterFork()));
     waitUntil(() -> accepts.stream().map(Envelope::sender).distinct().count() == 2);
     cluster.isolatePeers(List.of(forkClient));

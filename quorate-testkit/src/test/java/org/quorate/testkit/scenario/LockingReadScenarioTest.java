@@ -70,6 +70,7 @@ class LockingReadScenarioTest extends ShardedScenario {
   @Test
   void waitersCommitInOrderWithNoAnnouncementAndNoRetry() {
     startCluster(3);
+    cluster.setStagedCommitPermitted(false);
     List<SimulatedClient> clients = addClients(3);
     // A waiter forwards its predecessor's commit, whose nonce it does not know.
     var hasNonce =

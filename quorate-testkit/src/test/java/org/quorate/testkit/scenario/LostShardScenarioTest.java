@@ -393,9 +393,10 @@ class LostShardScenarioTest extends ShardedScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void servesRecordOfAcceptedCommitWhoseOtherRecordShardIsLost(boolean returnsInTime) {
-    Call call = startTransferAndLoseOtherShard();
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void servesRecordOfAcceptedCommitWhoseOtherRecordShardIsLost(
+      boolean returnsInTime, boolean isStaged) {
+    Call call = startTransferAndLoseOtherShard(isStaged);
 
     runSeconds(5);
 
@@ -414,11 +415,26 @@ class LostShardScenarioTest extends ShardedScenario {
 
   @Test
   void servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost() {
-    startTransferAndLoseOtherShard().client().crash();
+    startTransferAndLoseOtherShard(/* isStaged= */ false).client().crash();
 
     runSeconds(5);
 
     assertCommitted(startTransactionOnKey(getRoute().getShard(), "9"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "undelivered-commit-locks-healthy-records",
+      withExceptions = KnownBugError.class)
+  void servesRecordOfStagedOrphanWhoseOtherRecordShardIsLost() {
+    startTransferAndLoseOtherShard(/* isStaged= */ true).client().crash();
+    runSeconds(5);
+
+    Call rival = startTransactionOnKey(getRoute().getShard(), "9");
+
+    KnownBugError.throwIf(
+        isRefused(rival, RefusalReason.CONFLICT) || isRefused(rival, RefusalReason.UNAVAILABLE));
+    assertCommitted(rival);
   }
 
   @Test
@@ -442,8 +458,9 @@ class LostShardScenarioTest extends ShardedScenario {
     assertCommitted(rival);
   }
 
-  private Call startTransferAndLoseOtherShard() {
+  private Call startTransferAndLoseOtherShard(boolean isStaged) {
     startShardedCluster(createSettings());
+    cluster.setStagedCommitPermitted(isStaged);
     SimulatedClient client = addClient();
     Call call =
         startCommit(

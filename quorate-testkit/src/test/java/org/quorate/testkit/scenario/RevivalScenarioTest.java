@@ -42,10 +42,26 @@ class RevivalScenarioTest extends ShardedScenario {
   @Test
   void abandonsAttemptWhoseWriteWasInFlightWithoutRevival() {
     startShardedCluster(createSettings().withoutInvariantChecks());
+    cluster.setStagedCommitPermitted(false);
     Call call = startWriteAndLoseOwners();
 
     assertThat(cluster.countLocks()).isZero();
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "undelivered-commit-locks-healthy-records",
+      withExceptions = KnownBugError.class)
+  void abandonsStagedAttemptWhoseWriteWasInFlightWithoutRevival() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    Call call = startWriteAndLoseOwners();
+
+    Outcome outcome = resolveOutcome(call.id());
+
+    KnownBugError.throwIf(outcome == Outcome.UNKNOWN);
+    assertThat(outcome).isEqualTo(Outcome.ABORTED);
+    assertThat(cluster.countLocks()).isZero();
   }
 
   @Test

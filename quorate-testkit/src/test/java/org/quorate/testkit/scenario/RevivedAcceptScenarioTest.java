@@ -54,6 +54,11 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     CACHED_DECISION
   }
 
+  @Override
+  boolean permitsStagedCommit() {
+    return false;
+  }
+
   @Test
   void expiresAndListsIdThatLostMajorityHasAborted() {
     startCluster(3, createSettings().withoutInvariantChecks());

@@ -81,6 +81,11 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
     assertRevivalKeepsCommit(first, second);
   }
 
+  @Override
+  boolean permitsStagedCommit() {
+    return false;
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"CHOSEN", "CHOSEN_AND_LOCK", "RECEIPT"})
   void keepsCommitBesideAccept(Evidence second) {

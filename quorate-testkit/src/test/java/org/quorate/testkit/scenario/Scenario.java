@@ -109,12 +109,18 @@ abstract class Scenario {
 
   final void startCluster(int nodeCount, ClusterSettings settings) {
     cluster = SimulatedCluster.startNodes(nodeCount, settings);
+    cluster.setStagedCommitPermitted(permitsStagedCommit());
     writeRecords(Map.of(KEY, "10"));
     waitUntil(cluster::isSettled);
     List<SimulatedNode> owners = cluster.getOwners(KEY);
     nodeA = owners.get(0);
     nodeB = owners.get(1);
     nodeC = owners.get(2);
+  }
+
+  /** A class that tests the rules of conditional proposals returns false. */
+  boolean permitsStagedCommit() {
+    return true;
   }
 
   /** Commits {@code values} and waits until their owners have applied them durably. */

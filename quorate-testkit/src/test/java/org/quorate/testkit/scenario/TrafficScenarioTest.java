@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Message.BodyCase;
@@ -55,13 +55,15 @@ final class TrafficScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @Test
-  void commitsUncontendedBookingInFiveOneWayDelaysWithNoCopy() {
+  @ParameterizedTest
+  @CsvSource({"true, 4", "false, 5"})
+  void commitsUncontendedBookingInFewestOneWayDelaysWithNoCopy(boolean isStaged, int delayCount) {
     SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
+    client.setStagedCommitPermitted(isStaged);
     List<Envelope> requests = watchMessages(LOCK_REQUEST.or(REGISTER_REQUEST));
 
     Call call = startTransaction(client, createReadAndCommit(KEY, createBlindPut("9")));
-    cluster.runFor(ONE_WAY_DELAY.multipliedBy(11).dividedBy(2));
+    cluster.runFor(ONE_WAY_DELAY.multipliedBy(2L * delayCount + 1).dividedBy(2));
 
     assertThat(call.result().isDone()).isTrue();
     assertCommitted(call);
@@ -90,9 +92,11 @@ final class TrafficScenarioTest extends Scenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void releasesAllLocksOfCoordinatorThatVanishesAfterItsProposal(boolean isVoted) {
+  @CsvSource({"false, false, 5", "true, true, 5", "false, true, 1"})
+  void releasesAllLocksOfCoordinatorThatVanishesAfterItsProposal(
+      boolean isVoted, boolean permitsStagedCommit, int expectedRecipientCount) {
     SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
+    client.setStagedCommitPermitted(permitsStagedCommit);
     List<Envelope> accepts = watchMessages(REGISTER_REPLY.and(TO_NODE));
     List<Envelope> recoveryRequests = watchMessages(RECOVERY.or(OUTCOME_REQUEST));
 
@@ -101,7 +105,8 @@ final class TrafficScenarioTest extends Scenario {
     client.crash();
     runSeconds(5);
 
-    assertThat(accepts.stream().map(Envelope::recipient).distinct()).hasSize(5);
+    assertThat(accepts.stream().map(Envelope::recipient).distinct())
+        .hasSize(expectedRecipientCount);
     assertThat(recoveryRequests).isEmpty();
     assertThat(cluster.countLocks()).isZero();
     verifyRecord(2, "9");

@@ -196,6 +196,7 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
   void majorityRestartsAfterCommitInLostEpoch(
       @CartesianTest.Values(ints = {3, 5}) int nodeCount, @CartesianTest.Enum Step step) {
     Configuration lost = serveInLostEpoch(nodeCount, Fault.CRASH, step);
+    cluster.setStagedCommitPermitted(false);
     // The lost owners store the write lock and their accepts, and learn no outcome.
     MessageRule outcomes =
         dropMessages(Messages.ANNOUNCEMENT.or(Messages.matchMessage(Message::hasRegisterCopy)));
@@ -233,9 +234,12 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
         });
   }
 
+  /** The lost owners get no announcement of their commit, so it has to be a conditional one. */
   @Test
   void heartbeatWithoutRevivedRouteRetiresNoLostOwner() {
-    commitInLostEpoch(3, Fault.CRASH, Step.RESTART);
+    Configuration lost = serveInLostEpoch(3, Fault.CRASH, Step.RESTART);
+    cluster.setStagedCommitPermitted(false);
+    commitInEpoch(lost);
     MessageRule rule =
         dropMessages(
             Messages.matchRecipients(lostOwners)

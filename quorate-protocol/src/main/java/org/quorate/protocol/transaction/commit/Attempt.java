@@ -36,20 +36,23 @@ import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.ValueReference;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.protocol.wire.WaitNotice;
 
 /**
  * The state machine of one attempt to commit; see {@link AttemptState}. Its steps are {@link
  * #lockReceiptBefore}, {@link #waitForKey} if an earlier attempt met a queue, {@link #readRecords}
  * for each read of the function, {@link #commit}, and the outcome.
  *
- * <p>Invariant: COMMIT is proposed only with quorums of grants on the receipt and on every
- * read-locked key. Until then nobody else can commit the attempt, so the coordinator may release it
- * alone (R8). Afterwards only the decision owners can abandon it.
+ * <p>Invariant: COMMIT or STAGED is proposed only with quorums of grants on the receipt and on
+ * every read-locked key. Until then nobody else can commit the attempt, so the coordinator may
+ * release it alone (R8). Afterwards only the decision owners can abandon it.
  */
 public final class Attempt implements RegisterCall.Listener {
   /** Receives an attempt's events. */
@@ -84,6 +87,7 @@ public final class Attempt implements RegisterCall.Listener {
   private final AttemptRequests requests;
   private final ReadValidator validator;
   private final OutcomeProof proof;
+  private final StagedCoordinator staged;
   private final Proposer proposer;
   private final ProgressSender progress;
   private final DeadlockDetector deadlocks = new DeadlockDetector(this);
@@ -127,7 +131,8 @@ public final class Attempt implements RegisterCall.Listener {
     this.requests = new AttemptRequests(context, plan, owners);
     this.validator = new ReadValidator(context, requests);
     this.proof = new OutcomeProof(plan.transactionId(), context::admitVoter);
-    this.proposer = new Proposer(context, this, proof);
+    this.staged = new StagedCoordinator(context, plan.transactionId());
+    this.proposer = new Proposer(context, this);
     this.progress = new ProgressSender(context, this);
     context.requester().registerHandler(requests.getAttemptId(), this::handleNotice);
   }
@@ -255,6 +260,10 @@ public final class Attempt implements RegisterCall.Listener {
     }
     hasReceiptLock = true;
     hasWaited |= round.hasWaited();
+    LockedRecord receipt = records.get(receiptKey);
+    if (receipt != null) {
+      staged.setReceiptOrigin(receipt.origin());
+    }
     records.values().forEach(locked -> requests.raiseMinTimestamp(locked.minTimestamp()));
     Map<ByteString, LockedRecord> added = Maps.filterKeys(records, key -> !key.equals(receiptKey));
     lockedRecords.putAll(added);
@@ -335,8 +344,12 @@ public final class Attempt implements RegisterCall.Listener {
     boolean isReadLocked = hasReceiptLock && writeSet.getVotedKeys().isEmpty();
     LockRequest.Builder request =
         requests.createLockRequest(isReadLocked ? 0 : requests.computeVoteTimestamp());
-    // R11: backups save half a round trip, and about double the owners' messages.
-    if (writeSet.hasConditions() && !context.requester().hasRecentOverload()) {
+    if (isReadLocked && plan.permitsStagedCommit() && writeSet.permitsStagedCommit()) {
+      context.countEvent("attempts_staged");
+      staged.startProof();
+      request.addAllRelayShards(staged.getRelayShards());
+    } else if (writeSet.hasConditions() && !context.requester().hasRecentOverload()) {
+      // R11: backups save half a round trip, and about double the owners' messages.
       // The next waiter then needs the fastest accepts, and not that of the slowest backup.
       request.addAllBackups(
           owners.selectDecisionOwners(sendsCopies() ? Shards.OWNER_COUNT : BACKUP_COUNT));
@@ -380,12 +393,12 @@ public final class Attempt implements RegisterCall.Listener {
     proposeBeforeVotes();
   }
 
-  /** Proposes without waiting for round 2. The backups count the votes that it depends on. */
+  /** Proposes without waiting for round 2, if it is staged or backups count its votes. */
   void proposeBeforeVotes() {
     WritePhase phase = requireNonNull(writes);
     boolean hasConditions = phase.getWriteSet().hasConditions();
     if (state == AttemptState.WRITING
-        && (!hasConditions || phase.getRequest().getBackupsCount() > 0)
+        && (!hasConditions || isStaged() || phase.getRequest().getBackupsCount() > 0)
         && addOrigins(phase.getRound().listOrigins())) {
       setState(hasConditions ? AttemptState.PROPOSED : AttemptState.COMMITTING);
       hasWaited |= !phase.getWriteSet().isReadLocked();
@@ -421,17 +434,27 @@ public final class Attempt implements RegisterCall.Listener {
     return state == AttemptState.COMMITTING || state == AttemptState.RECOVERING;
   }
 
+  boolean isStaged() {
+    return staged.isStaged();
+  }
+
   // Step 3: the outcome.
 
   /** Counts a vote of any round. */
   void observeVote(Peer sender, Vote vote) {
     owners.addVote(sender, vote);
+    staged.addVote(vote);
     progress.observeVote();
+  }
+
+  void countRegisterReply(RegisterReply reply) {
+    proof.addRegisterReply(reply);
+    staged.addRegisterReply(reply);
   }
 
   private void handleNotice(Peer sender, Message message) {
     switch (message.getBodyCase()) {
-      case WAIT_NOTICE -> deadlocks.addNotice(message.getWaitNotice());
+      case WAIT_NOTICE -> handleWaitNotice(message.getWaitNotice());
       case REGISTER_REPLY -> proof.addRegisterReply(message.getRegisterReply());
       case OUTCOME_REPLY -> handleOutcome(message.getOutcomeReply());
       default ->
@@ -441,9 +464,19 @@ public final class Attempt implements RegisterCall.Listener {
     evaluateReplies();
   }
 
+  private void handleWaitNotice(WaitNotice notice) {
+    if (requestedKeys.contains(notice.getKey())) {
+      staged.addAwaitedKey(notice.getKey());
+    }
+    if (!notice.getOnlyInforms()) {
+      deadlocks.addNotice(notice);
+    }
+  }
+
   /** Ends the attempt if the replies so far prove its outcome or a deadlock. */
   void evaluateReplies() {
-    Decision decision = proof.findDecision();
+    Decision stagedCommit = staged.findCommit();
+    Decision decision = stagedCommit != null ? stagedCommit : proof.findDecision();
     if (decision != null) {
       handleOutcome(createOutcome(decision));
     } else if (state != AttemptState.CLOSED) {
@@ -461,11 +494,13 @@ public final class Attempt implements RegisterCall.Listener {
       return; // R7: neither result is true, so the call ends as unknown at its timeout.
     }
     if (outcome.hasDecision()) {
-      // The learner knows only the owners that have a change, and a voted key's next vote is faster
-      // once the lock is gone.
+      // The learner knows only the owners that have a change, and it may be slower than this.
       boolean isCommit = Records.isCommit(outcome.getDecision());
       Set<ByteString> keys =
-          isCommit ? requireNonNull(writes).getWriteSet().getVotedKeys() : requestedKeys;
+          isCommit
+              ? Sets.union(
+                  requireNonNull(writes).getWriteSet().getVotedKeys(), staged.getAwaitedKeys())
+              : requestedKeys;
       // If the learner is lost, a revival needs a survivor with the COMMIT, and an aborted receipt
       // would wait for a recovery.
       announceOutcome(
@@ -478,7 +513,8 @@ public final class Attempt implements RegisterCall.Listener {
 
   /** An outcome without a proof is from an owner that the cached route does not replace. */
   private @Nullable QuorumOrigin findDecisionOrigin() {
-    QuorumOrigin proven = proof.findDecisionOrigin();
+    QuorumOrigin proven =
+        staged.findCommit() != null ? staged.getProofOrigin() : proof.findDecisionOrigin();
     ShardRoute route = context.routes().findRoute(context.routes().computePosition(receiptKey));
     return proven != null || route == null ? proven : route.getId().toOrigin();
   }
@@ -579,8 +615,11 @@ public final class Attempt implements RegisterCall.Listener {
     context.countEvent("recoveries_requested");
     progress.cancelTimer();
     proposer.close();
-    OutcomeQuery query =
-        new OutcomeQuery(context, requests.createRecoveryRequest(), proof, this::handleOutcome);
+    OutcomeRequest.Builder request = requests.createRecoveryRequest();
+    if (next == AttemptState.ABANDONING) {
+      staged.renounceProof(requireNonNull(writes).getRequest().getLearner(), request);
+    }
+    OutcomeQuery query = new OutcomeQuery(context, request.build(), proof, this::handleOutcome);
     stateOperation = query::close;
     query.start();
     sendWaiterDuplicates(query);

@@ -11,6 +11,7 @@ import org.quorate.protocol.rpc.Admission;
  * @param admission gives the first round's requests their shedding rank
  * @param isUnprompted see {@code LockRequest.unprompted}
  * @param memberTransactionId see {@code LockRequest.member_transaction_id}
+ * @param permitsStagedCommit whether round 2 may be a staged commit
  */
 public record AttemptPlan(
     ByteString transactionId,
@@ -21,4 +22,5 @@ public record AttemptPlan(
     long snapshotTimestamp,
     Admission admission,
     boolean isUnprompted,
-    ByteString memberTransactionId) {}
+    ByteString memberTransactionId,
+    boolean permitsStagedCommit) {}

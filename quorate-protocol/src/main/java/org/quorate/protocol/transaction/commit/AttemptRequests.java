@@ -149,14 +149,13 @@ final class AttemptRequests {
         .setBallot(ballot);
   }
 
-  OutcomeRequest createRecoveryRequest() {
+  OutcomeRequest.Builder createRecoveryRequest() {
     return OutcomeRequest.newBuilder()
         .setTransactionId(plan.transactionId())
         .setAttemptId(attemptId)
         .setAttemptNonce(nonce)
         .setStartsRecovery(true)
-        .setEvidenceCopyCount(context.getCopyCount())
-        .build();
+        .setEvidenceCopyCount(context.getCopyCount());
   }
 
   private long getRoundTripMicros() {

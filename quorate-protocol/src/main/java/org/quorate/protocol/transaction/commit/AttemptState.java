@@ -16,11 +16,11 @@ enum AttemptState {
   LOCKED,
   /** The changes are sent. The proposal waits for the receipt's lock or for votes. */
   WRITING,
-  /** COMMIT is proposed on the condition of votes that are still outstanding. */
+  /** STAGED or a conditional COMMIT is proposed, and votes are still outstanding. */
   PROPOSED,
   /** The proposal depends on no vote, so the coordinator has nothing to abandon. */
   COMMITTING,
-  /** A conditional proposal has failed. Its writes stop, and the decision owners decide. */
+  /** The votes of a proposal have failed. Its writes stop, and the decision owners decide. */
   ABANDONING,
   /** A higher ballot has rejected the proposal, and the decision owners decide. */
   RECOVERING,

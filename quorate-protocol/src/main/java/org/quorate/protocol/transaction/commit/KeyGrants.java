@@ -134,6 +134,7 @@ final class KeyGrants {
         isFolded,
         minTimestamp,
         tally.countReplies(Vote::getExceedsDiskLimit) > 0,
+        tally.countReplies(Vote::getRefusesStagedCommit) > 0,
         tally.getOrigin());
   }
 

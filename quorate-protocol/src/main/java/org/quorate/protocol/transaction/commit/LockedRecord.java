@@ -11,6 +11,7 @@ import org.quorate.protocol.wire.Record;
  *     have this version
  * @param minTimestamp the lowest commit timestamp that the version and the grants permit
  * @param exceedsDiskLimit whether some owner would refuse more data
+ * @param refusesStagedCommit whether some owner has no room for the recovery of a staged commit
  * @param origin the configuration that has granted the lock
  */
 record LockedRecord(
@@ -19,4 +20,5 @@ record LockedRecord(
     boolean isFolded,
     long minTimestamp,
     boolean exceedsDiskLimit,
+    boolean refusesStagedCommit,
     QuorumOrigin origin) {}

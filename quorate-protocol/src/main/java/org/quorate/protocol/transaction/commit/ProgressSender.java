@@ -50,6 +50,12 @@ final class ProgressSender {
         || (writes != null && writes.getRequest().getAbortsTransaction())) {
       return;
     }
+    if (attempt.isStaged() && round.getSendCount() == 1) {
+      // The accept of STAGED has postponed the recovery beyond the first retransmission.
+      isDue = false;
+      restartTimer();
+      return;
+    }
     AttemptOwners owners = attempt.getOwners();
     // R11: owners that have granted nothing may be too far behind even to reject the attempt.
     isDue = !owners.hasVoter() || hasUndeliveredWrites(round, writes);

@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.rpc.PeerContext;
-import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.transaction.paxos.RegisterCall;
 import org.quorate.protocol.wire.Proposal;
@@ -29,7 +28,6 @@ final class Proposer {
 
   private final PeerContext context;
   private final Attempt attempt;
-  private final OutcomeProof proof;
 
   /** Null until the first proposal. */
   private @Nullable RegisterCall call;
@@ -37,15 +35,23 @@ final class Proposer {
   /** Null unless the votes need a higher timestamp than the proposed one. */
   private @Nullable Confirmation confirmation;
 
-  Proposer(PeerContext context, Attempt attempt, OutcomeProof proof) {
+  Proposer(PeerContext context, Attempt attempt) {
     this.context = context;
     this.attempt = attempt;
-    this.proof = proof;
   }
 
-  /** Proposes the changes with their conditions, whose votes the backups count. */
+  /** Proposes STAGED, or the changes with their conditions, whose votes the backups count. */
   void proposeBeforeVotes() {
     WritePhase writes = requireNonNull(attempt.getWrites());
+    if (attempt.isStaged()) {
+      sendProposal(
+          Ballots.FIRST_PROPOSAL,
+          writes
+              .getWriteSet()
+              .createStagedProposal(writes.getRequest().getTimestamp())
+              .addAllRelayShards(writes.getRequest().getRelayShardsList()));
+      return;
+    }
     Proposal.Builder proposal =
         writes.getWriteSet().createProposal(writes.getRequest().getTimestamp());
     if (writes.getWriteSet().hasConditions()) {
@@ -117,7 +123,7 @@ final class Proposer {
         startPhase(
             attempt.getRequests().createRegisterRequest(ballot).setProposal(proposal),
             accepts -> {
-              accepts.forEach(proof::addRegisterReply);
+              accepts.forEach(attempt::countRegisterReply);
               attempt.evaluateReplies();
             });
     attempt.sendWaiterDuplicates(started);

@@ -182,6 +182,9 @@ final class ReadRound extends LockRound {
       latestWriterMillis = context.getMonotonicMillis();
     }
     grants.addGrant(vote);
+    if (predecessors.addWriter(vote.getRecord())) {
+      decisionMillis = getElapsedMillis();
+    }
     grants.addValue(plan.knownRecords().getOrDefault(vote.getKey(), Record.getDefaultInstance()));
     if (vote.getOmittedValueBytes() > 0
         && grants.lacksValue()

@@ -128,7 +128,8 @@ public final class ReceiptAbort {
             /* snapshotTimestamp= */ 0,
             Admission.createExempt(context),
             isUnprompted,
-            /* memberTransactionId= */ ByteString.EMPTY);
+            /* memberTransactionId= */ ByteString.EMPTY,
+            /* permitsStagedCommit= */ false);
     Attempt attempt = new Attempt(context, plan, listener);
     if (isRepeated) {
       attempt.markWaited();

@@ -15,28 +15,28 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.StagedCommit;
 import org.quorate.protocol.wire.ValueReference;
 
 /**
  * What an attempt writes, and how each change reaches its owners.
  *
- * <p>Invariant: every change but the receipt is a condition of the proposal, so no decision owner
- * accepts COMMIT before that change is durable at a quorum.
+ * <p>Invariant: every change but the receipt is a condition of the proposal or a write of STAGED,
+ * so no decision owner accepts COMMIT before that change is durable at a quorum.
  */
 public final class WriteSet {
-  /** Above this, unchanged values cost more than an owner's fetch of the version that it lacks. */
-  private static final int MAX_INLINE_BYTES = 8 * 1024;
-
   private final Map<ByteString, Change> changes;
   private final Map<ByteString, LockRequest.Entry> entries = new LinkedHashMap<>();
   private final Set<ByteString> inlineKeys;
   private final Proposal proposal;
+  private final boolean permitsStagedCommit;
 
   /**
    * Chooses the mode of each change.
@@ -54,6 +54,11 @@ public final class WriteSet {
     this.changes = changes;
     Map<ByteString, Change> inline = selectInlineChanges(changes, references, lockedRecords);
     inlineKeys = inline.keySet();
+    permitsStagedCommit =
+        !changes.isEmpty()
+            && inlineKeys.containsAll(changes.keySet())
+            && !Iterables.any(lockedRecords.values(), LockedRecord::refusesStagedCommit)
+            && !Iterables.any(changes.values(), WriteSet::skipsVersions);
     Proposal.Builder builder = Proposal.newBuilder().addWrites(receipt);
     changes.forEach(
         (key, change) -> {
@@ -84,6 +89,7 @@ public final class WriteSet {
     this.inlineKeys = source.inlineKeys;
     this.entries.putAll(source.entries);
     this.proposal = proposal;
+    this.permitsStagedCommit = false;
   }
 
   /** Returns a copy whose proposal also needs a quorum of votes on {@code key}. */
@@ -152,6 +158,24 @@ public final class WriteSet {
     return proposal.getConditionsCount() > 0;
   }
 
+  /** Returns whether each change is small, and read-locked by owners that permit STAGED. */
+  boolean permitsStagedCommit() {
+    return permitsStagedCommit;
+  }
+
+  Proposal.Builder createStagedProposal(long commitTimestamp) {
+    StagedCommit.Builder staged = StagedCommit.newBuilder().setTimestamp(commitTimestamp);
+    entries.forEach(
+        (key, entry) ->
+            staged.addWrites(
+                StagedCommit.Write.newBuilder()
+                    .setKey(key)
+                    .setVersion(Records.getInstalledVersion(entry.getChange().getReplace()))
+                    .setLockOrigin(entry.getLockOrigin())));
+    Proposal.Builder result = createProposal(commitTimestamp).clearConditions();
+    return result.setDecision(result.getDecision().toBuilder().setStaged(staged));
+  }
+
   Proposal.Builder createProposal(long commitTimestamp) {
     Receipt receipt =
         Records.parseReceipt(proposal.getWrites(0).getChange().getReplace().getValue());
@@ -175,7 +199,14 @@ public final class WriteSet {
         byteCount += key.size() + change.getSerializedSize();
       }
     }
-    return byteCount <= MAX_INLINE_BYTES ? inline : ImmutableMap.of();
+    // Above this, unchanged values also cost more than an owner's fetch of the version it lacks.
+    return byteCount <= Proposals.MAX_STAGED_BYTES ? inline : ImmutableMap.of();
+  }
+
+  /** A member's forged version in the gap would end the lock, and leave no trace of the write. */
+  private static boolean skipsVersions(Change change) {
+    Change.Replace replace = change.getReplace();
+    return Records.getInstalledVersion(replace) > replace.getExpectedVersion() + 1;
   }
 
   private static Change addUnchangedValue(Change change, LockedRecord locked) {

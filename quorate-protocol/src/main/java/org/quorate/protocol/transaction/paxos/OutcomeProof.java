@@ -44,7 +44,7 @@ public final class OutcomeProof {
 
   /** Returns whether {@code reply} can be part of a proof. */
   public static boolean isEvidence(RegisterReply reply) {
-    return reply.getKind() == RegisterReply.Kind.ACCEPTED || isEmptyPromise(reply);
+    return isOutcomeAccept(reply) || isEmptyPromise(reply);
   }
 
   /** Counts a decision owner's reply. */
@@ -53,7 +53,7 @@ public final class OutcomeProof {
     if (!admitsVoter.test(receiptPosition, voter)) {
       return;
     }
-    if (reply.getKind() == RegisterReply.Kind.ACCEPTED) {
+    if (isOutcomeAccept(reply)) {
       QuorumTally<Boolean> accepts =
           acceptsByBallot.computeIfAbsent(reply.getBallot(), ballot -> createTally());
       if (accepts.addReply(voter, true) && accepts.hasQuorum()) {
@@ -88,6 +88,11 @@ public final class OutcomeProof {
   /** Returns the configuration whose empty promises are counted. */
   public QuorumOrigin getPromiseOrigin() {
     return emptyPromises.getOrigin();
+  }
+
+  /** STAGED is no outcome, and only a {@link StagedProof} counts its accepts. */
+  private static boolean isOutcomeAccept(RegisterReply reply) {
+    return reply.getKind() == RegisterReply.Kind.ACCEPTED && !StagedProof.isStagedAccept(reply);
   }
 
   private static boolean isEmptyPromise(RegisterReply reply) {

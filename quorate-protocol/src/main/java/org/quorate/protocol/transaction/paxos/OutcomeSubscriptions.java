@@ -10,6 +10,7 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.OutcomeRequest;
+import org.quorate.protocol.wire.Record;
 
 /** The outcomes of the other attempts that one read waits for. */
 public final class OutcomeSubscriptions {
@@ -32,6 +33,20 @@ public final class OutcomeSubscriptions {
     return lock.isCommitted()
         ? Records.createCommit(lock.getCommitTimestamp())
         : decisionsByAttempt.get(lock.getAttemptId());
+  }
+
+  /** Notes the COMMIT that has written {@code record}, and returns whether that ends a query. */
+  public boolean addWriter(Record record) {
+    long attemptId = Records.getAttemptId(record);
+    if (attemptId == 0 || decisionsByAttempt.containsKey(attemptId)) {
+      return false;
+    }
+    decisionsByAttempt.put(attemptId, Records.createCommit(record.getTimestamp()));
+    OutcomeQuery query = queriesByAttempt.get(attemptId);
+    if (query != null) {
+      query.close();
+    }
+    return query != null;
   }
 
   /** Makes each rise of a read lock's {@link #getMinTimestamp} run the listener of decisions. */

@@ -114,7 +114,8 @@ class AttemptTest {
               /* snapshotTimestamp= */ 0,
               Admission.createExempt(owners.getContext()),
               /* isUnprompted= */ false,
-              /* memberTransactionId= */ ByteString.EMPTY),
+              /* memberTransactionId= */ ByteString.EMPTY,
+              /* permitsStagedCommit= */ false),
           (outcome, failure) ->
               callbacks.add(
                   Records.isCommit(outcome.getDecision())

@@ -9,6 +9,8 @@ import java.util.function.Predicate;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.transaction.paxos.Proposals;
+import org.quorate.protocol.transaction.paxos.StagedProof;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Message;
@@ -61,7 +63,7 @@ public final class DecisionInvariant implements MessageObserver {
       Attempt attempt = new Attempt(request.getTransactionId(), request.getAttemptId());
       proposals.checkValue(
           new Ballot(attempt, request.getBallot()),
-          request.getProposal().getDecision().getCommitTimestamp(),
+          Proposals.getTimestamp(request.getProposal().getDecision()),
           sender);
       if (request.getBallot() == Ballots.FIRST_RECOVERY
           && request.getProposal().getWritesCount() > 1
@@ -86,6 +88,7 @@ public final class DecisionInvariant implements MessageObserver {
     if (register.hasChosen()) {
       checkDecision(attempt, register.getChosen(), sender);
     } else if (reply.getKind() == RegisterReply.Kind.ACCEPTED
+        && !StagedProof.isStagedAccept(reply)
         && accepts.addVote(new Ballot(attempt, reply.getBallot()), reply.getVoter())) {
       if (revocableBallots.contains(new Ballot(attempt, reply.getBallot()))) {
         revocableCommits.put(attempt, register.getAccepted());

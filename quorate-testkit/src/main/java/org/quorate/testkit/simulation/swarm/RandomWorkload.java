@@ -124,8 +124,17 @@ final class RandomWorkload {
     return unknownIds;
   }
 
-  /** The members share a subject, and so their IDs. Half of them need delegates for some keys. */
+  /** Every fourth client makes conditional proposals, beside the staged commits of the others. */
   private SimulatedClient addClient() {
+    SimulatedClient client = startClient();
+    if (cluster.getClients().size() % 4 == 0) {
+      client.setStagedCommitPermitted(false);
+    }
+    return client;
+  }
+
+  /** The members share a subject, and so their IDs. Half of them need delegates for some keys. */
+  private SimulatedClient startClient() {
     if (!runPlan.hasMembers()) {
       return cluster.addClient();
     }

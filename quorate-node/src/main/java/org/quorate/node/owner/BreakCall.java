@@ -1,7 +1,6 @@
-package org.quorate.node.record;
+package org.quorate.node.owner;
 
 import com.google.common.collect.ImmutableList;
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import org.quorate.protocol.Peer;
@@ -10,8 +9,6 @@ import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.wire.BreakReply;
 import org.quorate.protocol.wire.BreakRequest;
 import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.QuorumOrigin;
-import org.quorate.protocol.wire.Register;
 
 /** Brings one request for a break register to a quorum of its key's owners. */
 final class BreakCall extends QuorumCall<BreakReply> {
@@ -22,13 +19,11 @@ final class BreakCall extends QuorumCall<BreakReply> {
   /** Creates a call that passes a quorum's replies to {@code onQuorum}, rejections included. */
   BreakCall(
       PeerContext context,
-      ByteString key,
-      QuorumOrigin origin,
-      Register register,
+      BreakRequest.Builder request,
       Consumer<List<BreakReply>> onQuorum,
       Runnable onStall) {
-    super(context, ImmutableList.of(key), reply -> true);
-    this.request = BreakRequest.newBuilder().setKey(key).setOrigin(origin).setRegister(register);
+    super(context, ImmutableList.of(request.getKey()), reply -> true);
+    this.request = request;
     this.onQuorum = onQuorum;
     this.onStall = onStall;
   }

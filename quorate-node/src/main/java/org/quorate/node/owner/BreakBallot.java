@@ -1,35 +1,42 @@
-package org.quorate.node.record;
+package org.quorate.node.owner;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.BreakReply;
+import org.quorate.protocol.wire.BreakRequest;
+import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Register;
 
 /** One ballot on a break register: both Paxos phases, and the announcement of the chosen value. */
-final class BreakBallot {
+public final class BreakBallot {
   private final PeerContext context;
   private final ByteString key;
   private final QuorumOrigin origin;
   private final boolean mayBreak;
   private final Runnable onEnd;
+  private Consumer<Register> onChosen = chosen -> {};
   private Timer phase = Timer.NONE;
 
+  /** The write lock that a promise has reported. KEPT brings it to the other owners. */
+  private @Nullable Lock write;
+
   /**
-   * Creates a ballot of an owner in the configuration {@code origin}.
+   * Creates a ballot in the configuration {@code origin}.
    *
    * @param mayBreak if false, the ballot keeps the lock unless it has to adopt a break
    * @param onEnd runs after the announcement, a rejection or a stall
    */
-  BreakBallot(
+  public BreakBallot(
       PeerContext context, ByteString key, QuorumOrigin origin, boolean mayBreak, Runnable onEnd) {
     this.context = context;
     this.key = key;
@@ -38,8 +45,8 @@ final class BreakBallot {
     this.onEnd = onEnd;
   }
 
-  /** Starts phase 1 above the promise of this owner's {@code stored} register. */
-  void start(ByteString transactionId, Register stored) {
+  /** Starts phase 1 above the promise of the {@code stored} register. */
+  public void start(ByteString transactionId, Register stored) {
     Register prepared =
         Register.newBuilder()
             .setAttemptId(stored.getAttemptId())
@@ -51,8 +58,13 @@ final class BreakBallot {
     startPhase(prepared, promises -> proposeValue(prepared, promises));
   }
 
+  /** Makes {@code listener} get the chosen value, once its announcement has started. */
+  public void setChosenListener(Consumer<Register> listener) {
+    onChosen = listener;
+  }
+
   /** Stops without a callback. */
-  void close() {
+  public void close() {
     phase.cancel();
   }
 
@@ -65,6 +77,7 @@ final class BreakBallot {
         highest = promise.getRegister();
       }
       keepsLock |= promise.getHasChange();
+      write = promise.hasWrite() ? promise.getWrite() : write;
       version = Math.max(version, promise.getVersion());
     }
     LockBreak.Builder value = highest.getLockBreak().toBuilder();
@@ -86,6 +99,7 @@ final class BreakBallot {
 
   private void announceValue(Register chosen) {
     startCall(chosen, replies -> onEnd.run());
+    onChosen.accept(chosen);
   }
 
   private void startPhase(Register request, Consumer<List<BreakReply>> onSuccess) {
@@ -107,7 +121,12 @@ final class BreakBallot {
   }
 
   private void startCall(Register request, Consumer<List<BreakReply>> onQuorum) {
-    BreakCall call = new BreakCall(context, key, origin, request, onQuorum, onEnd);
+    BreakRequest.Builder message =
+        BreakRequest.newBuilder().setKey(key).setOrigin(origin).setRegister(request);
+    if (write != null && request.getLockBreak().getKept()) {
+      message.setWrite(write);
+    }
+    BreakCall call = new BreakCall(context, message, onQuorum, onEnd);
     phase = call::close;
     call.start();
     // The outage has often taken co-owners too, and then each lost message delays the quorum.

@@ -1,0 +1,115 @@
+package org.quorate.node.record;
+
+import org.quorate.protocol.wire.LockRequest;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.owner.RequestGate;
+import org.quorate.node.replica.Replica;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.LockBreaks;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.transaction.paxos.Proposals;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Register;
+import org.quorate.protocol.wire.StagedCommit;
+import org.quorate.protocol.wire.StagedWriteReply;
+import org.quorate.protocol.wire.StagedWriteReply.State;
+import org.quorate.protocol.wire.StagedWriteRequest;
+
+/**
+ * Tells the recovery of a staged commit whether this owner has prepared one of its writes.
+ *
+ * <p>Invariant: once a quorum has reported PREPARED, no break excludes the write.
+ */
+final class StagedWriteService {
+  private final OwnerContext context;
+
+  StagedWriteService(OwnerContext context) {
+    this.context = context;
+  }
+
+  void handleRequest(Peer sender, Message message) {
+    StagedWriteRequest request = message.getStagedWriteRequest();
+    checkRequest(request);
+    ByteString key = request.getWrite().getKey();
+    long position = context.rows().getPosition(key);
+    Replica replica =
+        context.gate().admitRequest(sender, message, key, position, request.getEpoch());
+    // Below the second watermark, the break register may be deleted.
+    if (replica == null
+        || context.store().isBacklogged()
+        || replica.isBelowDeleteWatermark(request.getTransactionId())) {
+      return;
+    }
+    StagedWriteReply.Builder reply = StagedWriteReply.newBuilder().setVoter(replica.getVoter());
+    if (replica.getConfiguration().hasPendingRevival()
+        || RequestGate.lacksState(replica, request.getWrite().getLockOrigin())) {
+      reply.setState(State.LOST);
+    } else {
+      if (request.hasReceiptChange()) {
+        context.rows().mergeLock(key, createReceiptLock(request));
+      }
+      describeWrite(context.rows().getRow(key, position), request, reply);
+    }
+    context
+        .store()
+        .sync(
+            () ->
+                context
+                    .peer()
+                    .sendReply(sender, message, Message.newBuilder().setStagedWriteReply(reply)));
+  }
+
+  private static RecordLock createReceiptLock(StagedWriteRequest request) {
+    return RecordLock.createLock(
+        LockRequest.newBuilder()
+            .setTransactionId(request.getTransactionId())
+            .setAttemptId(request.getAttemptId())
+            .setTimestamp(request.getTimestamp())
+            .build(),
+        LockRequest.Entry.newBuilder().setChange(request.getReceiptChange()).build());
+  }
+
+  private void describeWrite(
+      LiveRow row, StagedWriteRequest request, StagedWriteReply.Builder reply) {
+    long version = request.getWrite().getVersion();
+    RecordLock lock = row.getLock(request.getAttemptId());
+    Register register = row.getBreakRegister(request.getAttemptId());
+    // Only a break or the attempt's outcome lets a commit pass its read lock. A floor is no commit.
+    boolean hasVersion = row.getStoredRecord().getVersion() >= version;
+    Decision decision = context.findRecordDecision(row, request.getAttemptId());
+    if (decision != null && Records.isCommit(decision)) {
+      reply.setState(State.COMMITTED);
+    } else if (LockBreaks.excludesVersion(register, version)) {
+      reply.setState(State.BROKEN);
+    } else if ((hasVersion || (lock != null && lock.hasChange()))
+        && !LockBreaks.blocksVotes(register)) {
+      reply.setState(State.PREPARED);
+    }
+    reply
+        .setPromisedBallot(register.getPromisedBallot())
+        .setLacksGrant(
+            !Keys.isReceiptKey(row.getKey())
+                && !hasVersion
+                && !register.hasLockBreak()
+                && (lock == null || !lock.permitsStagedCommit()));
+  }
+
+  private static void checkRequest(StagedWriteRequest request) {
+    ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
+    StagedCommit.Write write = request.getWrite();
+    Proposals.checkStagedWrite(write, receiptKey);
+    checkArgument(
+        request.getAttemptId() != 0
+            && request.hasReceiptChange() == Keys.isReceiptKey(write.getKey()),
+        "malformed question about a staged write of attempt %s",
+        request.getAttemptId());
+    Records.parseReceipt(request.getReceiptChange().getReplace().getValue());
+  }
+}
