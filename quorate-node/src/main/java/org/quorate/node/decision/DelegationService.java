@@ -103,7 +103,10 @@ public final class DelegationService {
       session = new Session(id, sender);
       idleSessions.put(id, session);
     }
-    if (session != null && (opensSession || request.getNonce() == session.nonce)) {
+    // The keepalives of a first READ precede the reply with the nonce.
+    boolean needsNonce =
+        !opensSession && (request.getNonce() != 0 || request.getKind() != Kind.KEEPALIVE);
+    if (session != null && (!needsNonce || request.getNonce() == session.nonce)) {
       session.handleRequest(sender, request);
     } else if (request.getKind() != Kind.KEEPALIVE && request.getKind() != Kind.RELEASE) {
       sendUnknown(sender, request);

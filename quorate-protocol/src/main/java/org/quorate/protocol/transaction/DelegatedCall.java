@@ -59,9 +59,6 @@ public final class DelegatedCall implements TransactionBody {
    */
   private static final long READ_ONLY_HOLD_MILLIS = 1_000;
 
-  /** The member is silent while it downloads the records, at this rate on a slow link. */
-  private static final int MIN_BYTES_PER_MILLI = 32;
-
   private final PeerContext context;
   private final Coordinator coordinator;
   private final Listener listener;
@@ -81,6 +78,9 @@ public final class DelegatedCall implements TransactionBody {
 
   /** The member's number of the execution that {@link #execution} serves. */
   private int executionNumber;
+
+  /** The monotonic time from which the member's silence counts. */
+  private long lastHeardMillis;
 
   private boolean isReading;
   private boolean hasValidatedReads;
@@ -117,6 +117,7 @@ public final class DelegatedCall implements TransactionBody {
     this.stepStartMillis = context.getMonotonicMillis();
     this.clockOffsetMillis = computeClockOffsetMillis();
     this.executionNumber = firstStep.getExecutionNumber();
+    this.lastHeardMillis = context.getMonotonicMillis();
   }
 
   /** Runs the first step. Overloaded owners may reject it by its member's rank. */
@@ -146,6 +147,7 @@ public final class DelegatedCall implements TransactionBody {
     step = next;
     stepStartMillis = context.getMonotonicMillis();
     clockOffsetMillis = computeClockOffsetMillis();
+    lastHeardMillis = context.getMonotonicMillis();
     phase = Phase.QUEUED;
     requireNonNull(call).restartTimeout(next.getTimeoutMillis(/* elapsedMillis= */ 0));
     restartPollTimer();
@@ -264,10 +266,11 @@ public final class DelegatedCall implements TransactionBody {
   private void awaitNextStep(DelegationReply.Builder reply) {
     phase = Phase.ANSWERED;
     pollTimer.cancel();
-    endTimer =
-        context.schedule(
-            step.getMaxSilenceMillis() + reply.build().getSerializedSize() / MIN_BYTES_PER_MILLI,
-            this::handleSilence);
+    if (step.getKind() != Kind.READ) {
+      // The keepalives pause during such a step, and resume once the member has this reply.
+      lastHeardMillis = context.getMonotonicMillis() + context.getSlowRoundTripMillis();
+    }
+    restartSilenceTimer();
     limitHoldTime();
     listener.handleReply(reply.setHoldsLocks(true));
   }
@@ -296,12 +299,23 @@ public final class DelegatedCall implements TransactionBody {
             });
   }
 
-  /** Notes that the member's function is still running. */
+  /** Notes that the member's function is still running, or waiting for its records. */
   public void postponeRelease() {
+    lastHeardMillis = Math.max(lastHeardMillis, context.getMonotonicMillis());
     if (phase == Phase.ANSWERED) {
-      endTimer.cancel();
-      endTimer = context.schedule(step.getMaxSilenceMillis(), this::handleSilence);
+      restartSilenceTimer();
     }
+  }
+
+  /** The silence may have begun during round 1, so that the locks end as soon as they are held. */
+  private void restartSilenceTimer() {
+    long remainingMillis =
+        lastHeardMillis + step.getMaxSilenceMillis() - context.getMonotonicMillis();
+    endTimer.cancel();
+    endTimer =
+        context.schedule(
+            Math.max(remainingMillis, 0) + context.environment().load().getDelayMillis(),
+            this::handleSilence);
   }
 
   private void handleSilence() {

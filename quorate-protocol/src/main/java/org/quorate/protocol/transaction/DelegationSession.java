@@ -186,11 +186,12 @@ final class DelegationSession {
       long nowMillis = context.getMonotonicMillis();
       long remainingMillis = Math.max(deadlineMillis - nowMillis, 0);
       long slowMillis = context.getSlowRoundTripMillis();
+      long jitterMillis = Math.max(slowMillis / 3, MIN_JITTER_MILLIS);
       header.setStepNumber(header.getStepNumber() + 1);
       step.mergeFrom(header.build())
           .setTimeoutMillis(
               Ints.saturatedCast(remainingMillis - Math.min(remainingMillis / 4, slowMillis)))
-          .setMaxSilenceMillis(Ints.saturatedCast(slowMillis + 2 * KEEPALIVE_INTERVAL_MILLIS));
+          .setMaxSilenceMillis(Ints.saturatedCast(2 * KEEPALIVE_INTERVAL_MILLIS + jitterMillis));
       Message.Builder envelope = Message.newBuilder().setRequestId(header.getDelegationId());
       if (header.getNonce() == 0) {
         envelope.setSheddingRank(step.getSheddingRank());
@@ -202,7 +203,9 @@ final class DelegationSession {
             LongMath.saturatedAdd(nowMillis + clockOffsetMillis, validityMillis));
       }
       message = envelope.setDelegationRequest(step).build();
-      if (isLarge && mayHoldLocks) {
+      if (step.getKind() == Kind.READ) {
+        scheduleKeepalive(deadlineMillis);
+      } else if (mayHoldLocks) {
         scheduleKeepalive(nowMillis + DelegatedStep.MAX_TIMEOUT_MILLIS);
       }
       mayHoldLocks = step.getKind() == Kind.READ;
@@ -280,6 +283,9 @@ final class DelegationSession {
         context.requester().getShardLatencies().addOwnerSample(delegate, replyMillis);
       }
       isAcknowledged = true;
+      if (step.getKind() != Kind.READ) {
+        keepaliveTimer.cancel();
+      }
       if (deferredCall != null && header.getNonce() != 0) {
         startCall(deferredCall);
       } else if (!isRunning) {

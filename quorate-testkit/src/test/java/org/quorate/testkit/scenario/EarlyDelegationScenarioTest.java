@@ -80,6 +80,23 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
     verifyChanges(Map.of());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void silenceDuringRoundOneCounts(boolean hasCrashed) {
+    MessageRule votes = holdMessages(sent -> sent.message().hasVotes());
+    startTransaction(ada, createFunction(CALENDAR));
+    awaitMatches(votes, 1);
+    if (hasCrashed) {
+      ada.crash();
+    }
+    cluster.runFor(Duration.ofMillis(600));
+
+    votes.release();
+    cluster.runFor(SHORT_WAIT);
+
+    assertThat(NodeState.countStoredLocks(nodeA, CALENDAR)).isEqualTo(hasCrashed ? 0 : 1);
+  }
+
   /** A large value stays out of the proposal, whose only writes are then the two receipts. */
   @Test
   void commitOfLargeValueSettlesAfterResumption() {
