@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction;
 
+import com.google.common.collect.ImmutableMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
@@ -157,6 +158,16 @@ final class Delegation {
           onRecords.accept(changed == null ? null : records);
         },
         onResult);
+  }
+
+  /**
+   * Opens the session at the nearest node, if that needs no selection. A request that follows at
+   * once has to wait for the nonce, and round 1 runs meanwhile.
+   */
+  void lockEarly(Set<ByteString> keys, Set<ByteString> declaredKeys, Admission admission) {
+    if (findNearestNode() != null) {
+      readRecords(keys, declaredKeys, ImmutableMap.of(), admission, records -> {}, result -> {});
+    }
   }
 
   /** Passes whether {@code readRecords} are current, or null if they are too large to check. */

@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction;
 
+import org.quorate.protocol.transaction.paxos.Proposals;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
@@ -43,6 +44,13 @@ final class RequestCommit {
   private final OwnedRecords owned;
   private final Map<ByteString, Record> readRecords;
 
+  /**
+   * Whether a request without reads takes read locks in place of votes. Its receipt needs a first
+   * round anyway, and the second one can then be staged. A local network gains too little for the
+   * values that the grants carry.
+   */
+  private final boolean locksExpectedKeys;
+
   // The latest upload, which a retry with the same values reuses if no attempt has used it.
   private Map<ByteString, ByteString> uploadedValues = ImmutableMap.of();
   private Map<ByteString, ValueReference> references = ImmutableMap.of();
@@ -61,6 +69,14 @@ final class RequestCommit {
     this.body = call.getBody();
     this.owned = new OwnedRecords(body.getDelegator(), request);
     this.readRecords = execution.getReadRecords();
+    this.locksExpectedKeys =
+        readRecords.isEmpty()
+            && body.getValueHashes().isEmpty()
+            && body.permitsStagedCommit()
+            && context.isWideArea()
+            && attempts.getReadMode() != ReadMode.OPTIMISTIC
+            && !request.getExpectedVersions().isEmpty()
+            && RequestPlanner.countWrittenBytes(request) <= Proposals.MAX_STAGED_BYTES;
   }
 
   void start() {
@@ -68,6 +84,9 @@ final class RequestCommit {
         && !readRecords.keySet().containsAll(body.getValueHashes().keySet())) {
       // A delegate holds only the stale keys of a large read, which a failed vote would unlock.
       attempts.getFailedKeys().addAll(RequestPlanner.findGuardedKeys(request));
+    }
+    if (locksExpectedKeys) {
+      execution.getDeclaredKeys().addAll(RequestPlanner.findGuardedKeys(request));
     }
     if (!delegateIfRestricted(readRecords)) {
       call.runAdmittedStep(CallState.COMMITTING, listKeys(), this::lockRequest);
@@ -95,7 +114,7 @@ final class RequestCommit {
   private void delegateRequest() {
     if (!refuseIfCheckFails(readRecords)) {
       attempts.stopLocking();
-      call.delegateRequest(request, listKeys(), readRecords);
+      call.delegateRequest(request, listKeys(), readRecords, locksExpectedKeys);
     }
   }
 
@@ -112,7 +131,7 @@ final class RequestCommit {
             owned.getKeys(),
             Sets.intersection(RequestPlanner.findGuardedKeys(request), attempts.getFailedKeys()));
     Set<ByteString> keys =
-        execution.addReadKeys(Sets.union(RequestPlanner.findKeysToRead(request), checkedKeys));
+        execution.addReadKeys(Sets.union(findKeysToLock(), checkedKeys));
     Set<ByteString> valueKeys =
         execution.addReadKeys(
             Sets.union(RequestPlanner.findKeysToUpdateLocally(request), checkedKeys));
@@ -129,6 +148,11 @@ final class RequestCommit {
     } else {
       execution.lockRecords(keys, valueKeys, this::prepareChanges);
     }
+  }
+
+  private Set<ByteString> findKeysToLock() {
+    Set<ByteString> keys = RequestPlanner.findKeysToRead(request);
+    return locksExpectedKeys ? Sets.union(keys, RequestPlanner.findExpectedKeys(request)) : keys;
   }
 
   /**
@@ -259,10 +283,7 @@ final class RequestCommit {
       return false;
     }
     Set<ByteString> expectedKeys =
-        mismatch != null
-            ? ImmutableSet.of()
-            : ImmutableSet.copyOf(
-                Collections2.transform(request.getExpectedVersions().keySet(), Keys::encodeKey));
+        mismatch != null ? ImmutableSet.of() : RequestPlanner.findExpectedKeys(request);
     if (records.keySet().containsAll(expectedKeys)) {
       Set<ByteString> checkedKeys =
           Sets.union(expectedKeys, ImmutableSet.of(ByteString.copyFromUtf8(failed.key())));

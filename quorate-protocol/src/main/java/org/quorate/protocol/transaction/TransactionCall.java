@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction;
 
+import org.quorate.protocol.transaction.commit.RequestPlanner;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -266,13 +267,23 @@ final class TransactionCall implements Attempt.Listener {
     upload.start();
   }
 
+  /** With {@code locksEarly}, the delegate locks {@code keys} before it has {@code request}. */
   void delegateRequest(
-      TransactionRequest request, Set<ByteString> keys, Map<ByteString, Record> readRecords) {
+      TransactionRequest request,
+      Set<ByteString> keys,
+      Map<ByteString, Record> readRecords,
+      boolean locksEarly) {
     Consumer<TransactionResult> onResult = result -> handleDelegated(result, readRecords.keySet());
     runAdmittedStep(
         CallState.DELEGATING,
         Sets.union(ImmutableSet.of(delegation.getReceiptKey()), keys),
-        () -> delegation.submitRequest(request, readRecords, attempts.getAdmission(), onResult));
+        () -> {
+          if (locksEarly) {
+            delegation.lockEarly(
+                RequestPlanner.findExpectedKeys(request), keys, attempts.getAdmission());
+          }
+          delegation.submitRequest(request, readRecords, attempts.getAdmission(), onResult);
+        });
   }
 
   private void renewId() {

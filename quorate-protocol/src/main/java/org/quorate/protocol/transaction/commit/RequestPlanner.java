@@ -53,6 +53,26 @@ public final class RequestPlanner {
         (key, write) -> isGuarded(write) && request.getExpectedVersions().containsKey(key));
   }
 
+  /** Returns the keys that have an expected version. */
+  public static Set<ByteString> findExpectedKeys(TransactionRequest request) {
+    return ImmutableSet.copyOf(
+        Iterables.transform(request.getExpectedVersions().keySet(), Keys::encodeKey));
+  }
+
+  /** Returns the size of the keys and values that {@code request} writes. */
+  public static long countWrittenBytes(TransactionRequest request) {
+    long byteCount = 0;
+    for (Map.Entry<String, Write> entry : request.getWrites().entrySet()) {
+      byteCount += Keys.encodeKey(entry.getKey()).size();
+      if (entry.getValue() instanceof Write.Put put) {
+        byteCount += put.value().length;
+      } else if (entry.getValue() instanceof Write.Append append) {
+        byteCount += append.suffix().length;
+      }
+    }
+    return byteCount;
+  }
+
   /** Returns the change of {@code key}, which has not been read, or null if it needs a read. */
   public static @Nullable Change findVotedChange(TransactionRequest request, ByteString key) {
     String name = Keys.decodeKey(key);
