@@ -295,8 +295,11 @@ public final class RecordOwner {
         });
     // A merged lock is overdue at once, so it ends before the next handoff can pass it on.
     // R11: behind a backlog, the write is probably only not fetched yet.
-    if (isOverdue && !repairer.hasBacklog()) {
-      lockedKeys.forEach(key -> dropUnwrittenLock(key, attemptId));
+    if (isOverdue && Records.isCommit(decision) && !repairer.hasBacklog()) {
+      // The fetch ends the lock of an honest coordinator's lost write.
+      context.scheduleAfterBacklog(
+          fetchDelayMillis + context.peer().getSlowRoundTripMillis(),
+          () -> lockedKeys.forEach(key -> dropUnwrittenLock(key, attemptId)));
     }
   }
 

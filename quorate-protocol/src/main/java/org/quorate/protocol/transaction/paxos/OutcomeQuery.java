@@ -64,11 +64,19 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
    * network, that spares a node the lookup of a route that it would use once.
    */
   public void startThrough(Peer learner) {
-    context.send(
-        learner,
+    Message.Builder message =
         Message.newBuilder()
             .setRequestId(getRequestId())
-            .setOutcomeRequest(request.toBuilder().setEpoch(LEARNER_EPOCH)));
+            .setOutcomeRequest(request.toBuilder().setEpoch(LEARNER_EPOCH));
+    context.send(learner, message);
+    // After one lost datagram, the probes of a lock break would cost about 30 others.
+    context.schedule(
+        context.getSlowRoundTripMillis(),
+        () -> {
+          if (!isClosed() && context.getCopyCount() > 1) {
+            context.send(learner, message);
+          }
+        });
     context.schedule(
         Math.max(2 * context.getSlowRoundTripMillis(), MIN_FALLBACK_DELAY_MILLIS),
         () -> {
