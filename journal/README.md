@@ -8,6 +8,7 @@ Each file records one design decision: the problem, every option with its number
 - [Commit protocol](commit-protocol.md)
 - [Locking reads with queued grants](locking-reads.md)
 - [The voted path](voted-path.md)
+- [The staged commit](staged-commit.md)
 - [Staging a commit that has voted keys](staged-voted-keys.md)
 - [Guarded updates](guarded-updates.md)
 - [Cutting a chain of appends with a floor](append-floor.md)

@@ -88,7 +88,9 @@ final class StagedResolution {
             .setWrite(write);
     if (Keys.isReceiptKey(write.getKey())) {
       // A delegate's receipt equals its member's.
-      request.setReceiptChange(RequestPlanner.createReceiptChange(staged.getReceipt().toBuilder())).setTimestamp(staged.getStaged().getTimestamp());
+      request
+          .setReceiptChange(RequestPlanner.createReceiptChange(staged.getReceipt().toBuilder()))
+          .setTimestamp(staged.getStaged().getTimestamp());
     }
     StagedWriteCheck check =
         new StagedWriteCheck(

@@ -97,6 +97,7 @@ final class StagedWriteCheck extends QuorumCall<StagedWriteReply> {
             target.getKey(),
             target.getTally().getOrigin(),
             /* mayBreak= */ true,
+            "staged_writes",
             () -> ballot = null);
     started.setChosenListener(this::handleChosenValue);
     ballot = started;

@@ -23,6 +23,7 @@ public final class BreakBallot {
   private final ByteString key;
   private final QuorumOrigin origin;
   private final boolean mayBreak;
+  private final String counterPrefix;
   private final Runnable onEnd;
   private Consumer<Register> onChosen = chosen -> {};
   private Timer phase = Timer.NONE;
@@ -34,14 +35,21 @@ public final class BreakBallot {
    * Creates a ballot in the configuration {@code origin}.
    *
    * @param mayBreak if false, the ballot keeps the lock unless it has to adopt a break
+   * @param counterPrefix with "_kept" or "_broken", the counter of a value that this ballot chooses
    * @param onEnd runs after the announcement, a rejection or a stall
    */
   public BreakBallot(
-      PeerContext context, ByteString key, QuorumOrigin origin, boolean mayBreak, Runnable onEnd) {
+      PeerContext context,
+      ByteString key,
+      QuorumOrigin origin,
+      boolean mayBreak,
+      String counterPrefix,
+      Runnable onEnd) {
     this.context = context;
     this.key = key;
     this.origin = origin;
     this.mayBreak = mayBreak;
+    this.counterPrefix = counterPrefix;
     this.onEnd = onEnd;
   }
 
@@ -93,7 +101,7 @@ public final class BreakBallot {
   }
 
   private void handleChosen(Register proposal) {
-    context.countEvent(proposal.getLockBreak().getKept() ? "locks_kept" : "locks_broken");
+    context.countEvent(counterPrefix + (proposal.getLockBreak().getKept() ? "_kept" : "_broken"));
     announceValue(LockBreaks.markChosen(proposal));
   }
 

@@ -195,7 +195,8 @@ final class LockBreaker {
         return Timer.NONE;
       }
       QuorumOrigin origin = ConfigurationId.fromVoter(replica.getVoter()).toOrigin();
-      BreakBallot ballot = new BreakBallot(peer, key, origin, !blocksWrite(), this::scheduleTry);
+      BreakBallot ballot =
+          new BreakBallot(peer, key, origin, !blocksWrite(), "locks", this::scheduleTry);
       ballot.start(transactionId, getRegister());
       return ballot::close;
     }

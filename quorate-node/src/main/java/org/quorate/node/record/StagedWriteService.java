@@ -1,6 +1,5 @@
 package org.quorate.node.record;
 
-import org.quorate.protocol.wire.LockRequest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +14,7 @@ import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.StagedCommit;

@@ -1,10 +1,10 @@
 package org.quorate.protocol.transaction;
 
-import com.google.common.collect.ImmutableMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;

@@ -1,6 +1,5 @@
 package org.quorate.protocol.transaction;
 
-import org.quorate.protocol.transaction.paxos.Proposals;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
@@ -22,6 +21,7 @@ import org.quorate.protocol.transaction.commit.Attempt;
 import org.quorate.protocol.transaction.commit.FailedCondition;
 import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.transaction.commit.WriteSet;
+import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.transaction.value.ValueUpload;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.LockRequest;
@@ -130,8 +130,7 @@ final class RequestCommit {
         Sets.union(
             owned.getKeys(),
             Sets.intersection(RequestPlanner.findGuardedKeys(request), attempts.getFailedKeys()));
-    Set<ByteString> keys =
-        execution.addReadKeys(Sets.union(findKeysToLock(), checkedKeys));
+    Set<ByteString> keys = execution.addReadKeys(Sets.union(findKeysToLock(), checkedKeys));
     Set<ByteString> valueKeys =
         execution.addReadKeys(
             Sets.union(RequestPlanner.findKeysToUpdateLocally(request), checkedKeys));

@@ -1,6 +1,5 @@
 package org.quorate.protocol.transaction;
 
-import org.quorate.protocol.transaction.commit.RequestPlanner;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +29,7 @@ import org.quorate.protocol.transaction.commit.AttemptFailure;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.transaction.commit.FailedCondition;
+import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.value.ValueUpload;
 import org.quorate.protocol.wire.AttemptOutcome;

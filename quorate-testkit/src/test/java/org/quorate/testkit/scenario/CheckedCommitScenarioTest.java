@@ -1,24 +1,26 @@
 package org.quorate.testkit.scenario;
 
-import java.time.Duration;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.quorate.protocol.wire.LockRequest;
-import org.quorate.api.RefusalKind;
-import org.quorate.api.TransactionResult;
-import org.quorate.protocol.wire.Message;
-import org.quorate.testkit.simulation.network.Envelope;
-import org.junit.jupiter.api.Test;
-import org.quorate.testkit.simulation.network.LinkModel;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.quorate.testkit.simulation.SimulatedClient;
-import org.quorate.api.TransactionRequest;
-import org.quorate.api.RefusalReason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.RefusalKind;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.LinkModel;
+
 /** On a wide-area network, a commit against known versions takes the path of a function. */
 final class CheckedCommitScenarioTest extends MemberScenario {
   private static final Duration ONE_WAY_DELAY = Duration.ofMillis(100);

@@ -181,13 +181,15 @@ final class DishonestClientScenarioTest extends MemberScenario {
   @ValueSource(booleans = {false, true})
   void cannotDirectManyCopiesToRelays(boolean isRead) {
     LockRequest.Builder request =
-        (isRead ? createLock(own, encodeText(CALENDAR), LockRequest.Mode.READ, null) :
-        createLock(own, encodeText(CALENDAR), LockRequest.Mode.UPGRADE, createPut(1, "eve")))
-            .getLockRequest()
-            .toBuilder()
-            .addAllRelayShards(
-                Collections.nCopies(
-                    isRead ? 1 : Proposals.MAX_RELAY_SHARD_COUNT + 1, RelayShard.getDefaultInstance()));
+        (isRead
+                ? createLock(own, encodeText(CALENDAR), LockRequest.Mode.READ, null)
+                : createLock(
+                    own, encodeText(CALENDAR), LockRequest.Mode.UPGRADE, createPut(1, "eve")))
+            .getLockRequest().toBuilder()
+                .addAllRelayShards(
+                    Collections.nCopies(
+                        isRead ? 1 : Proposals.MAX_RELAY_SHARD_COUNT + 1,
+                        RelayShard.getDefaultInstance()));
     List<Envelope> copies = watchMessages(StagedMessages.VOTE_COPY);
 
     sendAndWait(Message.newBuilder().setLockRequest(request));

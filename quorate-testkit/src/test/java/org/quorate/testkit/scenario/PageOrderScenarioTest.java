@@ -1,21 +1,21 @@
 package org.quorate.testkit.scenario;
 
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.HashMap;
-import org.quorate.api.VersionedValue;
-import org.quorate.api.TransactionRequest;
-import org.quorate.testing.KnownBugError;
-import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.quorate.testkit.simulation.SimulatedClient;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.List;
-import org.quorate.protocol.transaction.TransactionContext;
-import org.quorate.protocol.PageRequest;
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.VersionedValue;
+import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.testing.KnownBugError;
+import org.quorate.testkit.simulation.SimulatedClient;
+
 /** A page orders commits by their timestamps, and a validated execution by real time. */
 final class PageOrderScenarioTest extends Scenario {
   private static final String PARTITION = "item/~/";
@@ -54,7 +54,8 @@ final class PageOrderScenarioTest extends Scenario {
     assertCommitted(late);
 
     Map<String, VersionedValue> listed = page.awaitResult().orElseThrow().records();
-    assertThat(reads).isEqualTo(Map.of(EARLY_KEY, createValue(2, "1"), LATE_KEY, createValue(1, "0")));
+    assertThat(reads)
+        .isEqualTo(Map.of(EARLY_KEY, createValue(2, "1"), LATE_KEY, createValue(1, "0")));
     KnownBugError.throwIf(
         listed.equals(Map.of(EARLY_ITEM, createValue(1, "0"), LATE_ITEM, createValue(2, "1"))));
   }

@@ -1,7 +1,5 @@
 package org.quorate.testkit.scenario;
 
-import org.quorate.api.Write;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.CHANGE;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
@@ -13,6 +11,7 @@ import static org.quorate.testkit.scenario.StagedMessages.WRITE_CHECK;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 
 import com.google.common.collect.Iterables;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.Write;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
@@ -59,7 +59,7 @@ final class StagedRecoveryScenarioTest extends MemberScenario {
     Call call = startOrphan();
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
-    assertThat(cluster.sumCounters()).containsKey("locks_broken");
+    assertThat(cluster.sumCounters()).containsKey("staged_writes_broken");
     verifyRecord(1, "10");
   }
 
@@ -89,7 +89,7 @@ final class StagedRecoveryScenarioTest extends MemberScenario {
     cluster.runFor(Duration.ofMillis(100));
     // The coordinator keeps its count, but sends nothing that could end or renounce the attempt.
     coordinator.pause();
-    waitUntil(() -> cluster.sumCounters().containsKey("locks_broken"));
+    waitUntil(() -> cluster.sumCounters().containsKey("staged_writes_broken"));
 
     writes.release();
     runSeconds(1);
@@ -223,7 +223,8 @@ final class StagedRecoveryScenarioTest extends MemberScenario {
   void stagesNoWriteThatSkipsVersions() {
     Write put = new Write.Put("7".getBytes(StandardCharsets.UTF_8), /* minVersion= */ 5);
 
-    assertCommitted(startCommit(coordinator, TransactionRequest.newBuilder().write(KEY, put).build()));
+    assertCommitted(
+        startCommit(coordinator, TransactionRequest.newBuilder().write(KEY, put).build()));
 
     assertThat(NodeState.getCount(coordinator, "attempts_staged")).isZero();
     assertThat(coordinator.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(5, "7"));

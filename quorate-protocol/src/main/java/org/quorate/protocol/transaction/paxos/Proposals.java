@@ -21,7 +21,7 @@ public final class Proposals {
   public static final int MAX_STAGED_BYTES = 8 * 1024;
 
   /** The most shards whose owners a staged commit names as relays. */
-  public static final int MAX_RELAY_SHARD_COUNT = Integer.getInteger("q.relays", 1);
+  public static final int MAX_RELAY_SHARD_COUNT = 1;
 
   private Proposals() {}
 

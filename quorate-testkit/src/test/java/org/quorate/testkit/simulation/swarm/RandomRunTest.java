@@ -54,7 +54,11 @@ class RandomRunTest {
             "function_validations_passed",
             "function_validations_failed",
             "result_validations_passed",
-            "result_validations_failed");
+            "result_validations_failed",
+            "relayed_commits",
+            "staged_renunciations",
+            "staged_writes_kept",
+            "staged_writes_broken");
   }
 
   /** Such a run has kept the older chain, and has then passed every check of its history. */
