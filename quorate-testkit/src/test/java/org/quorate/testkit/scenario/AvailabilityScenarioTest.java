@@ -125,12 +125,12 @@ class AvailabilityScenarioTest extends ShardedScenario {
               client, TransactionRequest.newBuilder().expect(key, 0).put(key, value).build()));
     }
     awaitMessage(matchVote(Vote.Kind.OVERLOADED));
-    // A call waits for room for a quarter of its timeout.
-    runSeconds(5);
+    // A call waits for room for a quarter of its timeout, and then for the sync of its refusal.
+    runSeconds(9);
 
     assertThat(flood)
         .filteredOn(call -> call.result().isDone())
-        .isNotEmpty()
+        .hasSizeGreaterThan(flood.size() / 3)
         .allSatisfy(call -> assertRefused(call, RefusalReason.UNAVAILABLE));
     assertThat(cluster.getNodes()).allMatch(node -> node.getStorage().getBacklogBytes() < 20 << 20);
 
