@@ -152,7 +152,7 @@ final class StagedRevivalScenarioTest extends ShardedScenario {
                     .or(matchKind(Message.BodyCase.FETCH_REPLY))
                     .or(Messages.DELTA_REPLY)
                     .or(Messages.RANGE_REPLY)));
-    waitUntil(() -> cluster.sumCounters().containsKey("staged_writes_broken"));
+    waitUntil(() -> cluster.sumCounters().containsKey("locks_broken"));
     SimulatedClient rival = addClient();
     assertCommitted(startCommit(rival, createIdInShardOf(rival, otherKey), createBlindPut("3")));
     assertThat(survivors).allMatch(node -> getStoredRecord(node, KEY).getVersion() == 1);
