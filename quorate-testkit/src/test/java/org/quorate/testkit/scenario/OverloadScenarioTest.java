@@ -63,6 +63,7 @@ class OverloadScenarioTest extends Scenario {
     startLoadedCluster();
     SimulatedClient client = addClient();
     startSustainedOverload();
+    runLoadUntilMeanLimitsAreZero();
     List<Envelope> votes = watchMessages(VOTES.and(matchRecipients(client)));
     Call withRead = startCommit(client, createBlindPut("8"));
     Call withoutRead = startCommit(client, createCheckedPut("8"));

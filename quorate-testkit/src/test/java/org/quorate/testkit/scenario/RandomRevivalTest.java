@@ -68,6 +68,9 @@ class RandomRevivalTest extends Scenario {
   /** The keys whose version a reader has raised, or may raise, at lost owners only. */
   private final Set<String> lostReadKeys = new HashSet<>();
 
+  /** The IDs that had no outcome when the shard of one of their records was lost. */
+  private final Set<TransactionId> lostProofIds = new HashSet<>();
+
   private final Set<ByteString> listedIds = new HashSet<>();
   private final Set<TransactionId> expiredCommitIds = new HashSet<>();
 
@@ -272,14 +275,23 @@ class RandomRevivalTest extends Scenario {
     List<SimulatedNode> owners = shards.findEntry(receiptKey).orElseThrow().activeOwners();
     List<SimulatedNode> survivors =
         owners.stream().filter(owner -> !lostOwners.contains(owner)).toList();
-    if (2 * survivors.size() < owners.size()
-        && survivors.stream()
-            .noneMatch(owner -> hasCommit(owner, receiptKey, Register::getChosen))) {
+    if (survivors.stream().anyMatch(owner -> hasCommit(owner, receiptKey, Register::getChosen))) {
+      return;
+    }
+    if (losesQuorum(shards, lostOwners, receiptKey)) {
       lostOutcomeIds.add(entry.id());
       if (owners.stream().anyMatch(owner -> hasWrite(owner, receiptKey, entry.token()))) {
         lostCommitIds.add(entry.id());
       }
+    } else if (keys.stream().anyMatch(key -> losesQuorum(shards, lostOwners, key))) {
+      lostProofIds.add(entry.id());
     }
+  }
+
+  private static boolean losesQuorum(
+      ShardMap shards, List<SimulatedNode> lostOwners, ByteString key) {
+    List<SimulatedNode> owners = shards.findEntry(key).orElseThrow().activeOwners();
+    return 2 * owners.stream().filter(lostOwners::contains).count() > owners.size();
   }
 
   private void recordLostRead(
@@ -358,13 +370,17 @@ class RandomRevivalTest extends Scenario {
     if (outcome != Outcome.ABORTED && lostKeys.containsEntry(entry.id(), receiptKey)) {
       return;
     }
-    if (outcome == Outcome.EXPIRED) {
+    boolean hasLostProof =
+        outcome == Outcome.EXPIRED
+            && lostProofIds.contains(entry.id())
+            && listedIds.contains(ByteString.copyFrom(entry.id().toByteArray()));
+    if (outcome == Outcome.EXPIRED && !hasLostProof) {
       assertThat(getCreationMillis(entry.id()))
           .isLessThan(getConfiguration(receiptKey).getRevivalMillis());
     }
     // Such an ID may have been refused, so even a reported commit expires, with none of its writes.
     boolean hasLostOutcome = outcome == Outcome.EXPIRED && lostOutcomeIds.contains(entry.id());
-    if (entry.result().isDone() && !hasLostOutcome) {
+    if (entry.result().isDone() && !hasLostOutcome && !hasLostProof) {
       assertThat(entry.result().awaitResult())
           .isNotInstanceOf(
               outcome == Outcome.COMMITTED

@@ -57,7 +57,8 @@ final class RenunciationScenarioTest extends Scenario {
 
     Call call = startCommit(coordinator, createBlindPut("7"));
 
-    assertRefused(call, RefusalReason.UNAVAILABLE);
+    assertThat(call.awaitResult().isCommitted()).isFalse();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
     assertThat(cluster.sumCounters()).containsKey("staged_renunciations");
     verifyRecord(1, "10");
   }
