@@ -283,7 +283,8 @@ class RandomRevivalTest extends Scenario {
       if (owners.stream().anyMatch(owner -> hasWrite(owner, receiptKey, entry.token()))) {
         lostCommitIds.add(entry.id());
       }
-    } else if (keys.stream().anyMatch(key -> losesQuorum(shards, lostOwners, key))) {
+    } else if (keys.stream().anyMatch(key -> losesQuorum(shards, lostOwners, key))
+        || losesQuorum(shards, lostOwners, Keys.encodeKey(entry.readOnlyKey()))) {
       lostProofIds.add(entry.id());
     }
   }
