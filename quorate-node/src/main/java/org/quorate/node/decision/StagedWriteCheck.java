@@ -28,6 +28,7 @@ final class StagedWriteCheck extends QuorumCall<StagedWriteReply> {
   private final BiConsumer<State, QuorumOrigin> callback;
   private @Nullable BreakBallot ballot;
   private long highestBallot;
+  private boolean followsAdoption;
 
   /** Creates a check that passes any state but UNPREPARED, and the configuration that shows it. */
   StagedWriteCheck(
@@ -58,6 +59,7 @@ final class StagedWriteCheck extends QuorumCall<StagedWriteReply> {
     StagedWriteReply reply = message.getStagedWriteReply();
     addReply(target, reply.getVoter(), reply);
     highestBallot = Math.max(highestBallot, reply.getPromisedBallot());
+    followsAdoption |= reply.getFollowsAdoption();
     QuorumTally<StagedWriteReply> tally = target.getTally();
     if (tally.countReplies(matchState(State.COMMITTED)) > 0) {
       finishCheck(State.COMMITTED);
@@ -112,10 +114,11 @@ final class StagedWriteCheck extends QuorumCall<StagedWriteReply> {
   private void handleChosenValue(Register chosen) {
     // The announcement of the value continues until a quorum has it.
     ballot = null;
-    finishCheck(
-        LockBreaks.excludesVersion(chosen, request.getWrite().getVersion())
-            ? State.BROKEN
-            : State.PREPARED);
+    if (LockBreaks.excludesVersion(chosen, request.getWrite().getVersion())) {
+      finishCheck(State.BROKEN);
+    } else {
+      finishCheck(followsAdoption && !chosen.getLockBreak().getKept() ? State.LOST : State.PREPARED);
+    }
   }
 
   private void finishCheck(State state) {

@@ -1,5 +1,6 @@
 package org.quorate.node.record;
 
+import org.quorate.protocol.routing.Adoptions;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -55,6 +56,9 @@ final class StagedWriteService {
       if (request.hasReceiptChange()) {
         context.rows().mergeLock(key, createReceiptLock(request));
       }
+      reply.setFollowsAdoption(
+          Adoptions.hasAdoptionSince(
+              replica.getRoute().wire(), request.getWrite().getLockOrigin().getEpoch()));
       describeWrite(context.rows().getRow(key, position), request, reply);
     }
     context
@@ -88,7 +92,7 @@ final class StagedWriteService {
       reply.setState(State.COMMITTED);
     } else if (LockBreaks.excludesVersion(register, version)) {
       reply.setState(State.BROKEN);
-    } else if ((hasVersion || (lock != null && lock.hasChange()))
+    } else if (((hasVersion && !reply.getFollowsAdoption()) || (lock != null && lock.hasChange()))
         && !LockBreaks.blocksVotes(register)) {
       reply.setState(State.PREPARED);
     }

@@ -27,6 +27,12 @@ public final class Adoptions {
     return Iterables.find(listNewestFirst(route), Resumption::getIsAdoption, null);
   }
 
+  /** Returns whether {@code route} has an adoption of {@code epoch} or of a later one. */
+  public static boolean hasAdoptionSince(Route route, long epoch) {
+    Resumption adoption = findLatestAdoption(route);
+    return adoption != null && adoption.getEpoch() >= epoch;
+  }
+
   /** Returns the latest generation start of {@code route}, or null. */
   public static @Nullable Resumption findGenerationStart(Route route) {
     return Iterables.find(listNewestFirst(route), Resumption::getStartsGeneration, null);

@@ -1,5 +1,9 @@
 package org.quorate.testkit.scenario;
 
+import org.quorate.testkit.simulation.network.MessageRule;
+import java.time.Duration;
+import org.quorate.api.Outcome;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -79,6 +83,56 @@ class AdoptionCheckScenarioTest extends ShardedScenario {
 
     assertThat(hasFailureWarning()).isTrue();
     assertThat(addClient().startSnapshot(List.of(otherKey)).awaitResult()).isEmpty();
+  }
+
+  /** The early copies have STAGED and one write. The late ones have only a rival's version. */
+  @Test
+  void rivalInLaterCopyDoesNotProveAbandonedTransfer() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    client.setTimeout(Duration.ofSeconds(3));
+    dropMessages(Messages.CHANGE.or(StagedMessages.WRITE_CHECK).and(matchRecipients(otherOwners)));
+    TransactionRequest transfer =
+        TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build();
+    Call call = startCommit(client, createIdInShardOf(client, KEY), transfer);
+    awaitMessage(StagedMessages.STAGED_ACCEPT);
+    cluster.runFor(Duration.ofMillis(100));
+    Map<SimulatedNode, DiskImage> earlyImages = captureDisks(keyOwners);
+    call.awaitResult();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    removeNetworkFaults();
+    SimulatedClient rival = addClient();
+    TransactionRequest put = TransactionRequest.newBuilder().put(otherKey, "20").build();
+    assertCommitted(startCommit(rival, createIdInShardOf(rival, otherKey), put));
+    runSeconds(5);
+
+    adoptNetwork(earlyImages);
+
+    assertThat(hasFailureWarning()).isFalse();
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .containsEntry(KEY, "10")
+        .containsEntry(otherKey, "20");
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+  }
+
+  /** The same early copies, but the transfer has committed before its credit changed again. */
+  @Test
+  void stagedTransferWhoseCreditHasChangedAgainKeepsShardsClosed() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    MessageRule outcomes = holdMessages(Messages.ANNOUNCEMENT.or(Messages.RECOVERY));
+    TransactionRequest transfer =
+        TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build();
+    assertCommitted(startCommit(client, createIdInShardOf(client, KEY), transfer));
+    Map<SimulatedNode, DiskImage> earlyImages = captureDisks(keyOwners);
+    outcomes.release();
+    TransactionRequest put = TransactionRequest.newBuilder().put(otherKey, "20").build();
+    assertCommitted(startCommit(client, createIdInShardOf(client, otherKey), put));
+    runSeconds(5);
+
+    adoptNetwork(earlyImages);
+
+    assertThat(hasFailureWarning()).isTrue();
   }
 
   /** The revived shard has only the receipt of the transfer, or also one of its writes. */
