@@ -117,7 +117,8 @@ final class StagedWriteCheck extends QuorumCall<StagedWriteReply> {
     if (LockBreaks.excludesVersion(chosen, request.getWrite().getVersion())) {
       finishCheck(State.BROKEN);
     } else {
-      finishCheck(followsAdoption && !chosen.getLockBreak().getKept() ? State.LOST : State.PREPARED);
+      finishCheck(
+          followsAdoption && !chosen.getLockBreak().getKept() ? State.LOST : State.PREPARED);
     }
   }
 

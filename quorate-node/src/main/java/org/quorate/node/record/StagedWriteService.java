@@ -1,6 +1,5 @@
 package org.quorate.node.record;
 
-import org.quorate.protocol.routing.Adoptions;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.routing.Adoptions;
 import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.LockRequest;

@@ -1,19 +1,18 @@
 package org.quorate.testkit.scenario;
 
-import org.quorate.testkit.simulation.network.MessageRule;
-import java.time.Duration;
-import org.quorate.api.Outcome;
-import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.client.revival.RevivalReport;
@@ -26,6 +25,7 @@ import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** An adopted network serves only if the copies of its shards agree on every commit. */
 class AdoptionCheckScenarioTest extends ShardedScenario {

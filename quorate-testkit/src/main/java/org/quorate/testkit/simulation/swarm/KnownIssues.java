@@ -12,6 +12,7 @@ import org.quorate.testkit.simulation.swarm.RollbackObserver.Answer;
 final class KnownIssues {
   static final String FORK = "fork-deletes-commits";
   static final String UNWITNESSED_ROLLBACK = "unwitnessed-rollback";
+  static final String EXPIRED_COMMIT = "revival-expires-unannounced-commit";
   static final String CONFLICT = "independent-fork-stops-shard";
 
   /** Counts the checks in which an ID that only a fork has locked had no outcome in time. */
@@ -42,13 +43,24 @@ final class KnownIssues {
    */
   static String attributeViolations(SimulatedCluster cluster, RollbackObserver rollbacks) {
     List<Answer> discarded = new ArrayList<>(rollbacks.listForkedAnswers());
+    if (isValidWithout(cluster, discarded)) {
+      return FORK;
+    }
+    discarded.addAll(rollbacks.listErasedAnswers());
+    if (isValidWithout(cluster, discarded)) {
+      return UNWITNESSED_ROLLBACK;
+    }
+    discarded.addAll(rollbacks.listExpiredAnswers());
+    cluster.checkHistory(new AnswerFilter(cluster.getClients(), discarded)::filterHistory);
+    return EXPIRED_COMMIT;
+  }
+
+  private static boolean isValidWithout(SimulatedCluster cluster, List<Answer> discarded) {
     try {
       cluster.checkHistory(new AnswerFilter(cluster.getClients(), discarded)::filterHistory);
-      return FORK;
-    } catch (SimulationFailure notOnlyFork) {
-      discarded.addAll(rollbacks.listErasedAnswers());
-      cluster.checkHistory(new AnswerFilter(cluster.getClients(), discarded)::filterHistory);
-      return UNWITNESSED_ROLLBACK;
+      return true;
+    } catch (SimulationFailure violations) {
+      return false;
     }
   }
 }

@@ -1,15 +1,19 @@
 package org.quorate.testkit.simulation.swarm;
 
 import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.LockRequest;
@@ -56,6 +60,8 @@ final class RollbackObserver implements MessageObserver {
   private final Map<ByteString, ByteString> memberIdsByDelegateId = new HashMap<>();
   private final Map<Long, ByteString> transactionIdsByAttemptId = new HashMap<>();
   private final Map<Rollback, Long> replyCountsByRollback = new LinkedHashMap<>();
+  private final Set<ByteString> stagedIds = new HashSet<>();
+  private final Set<ByteString> expiredIds = new HashSet<>();
   private long triggerReplyIndex = Long.MAX_VALUE;
   private List<Route> stoppedRoutes = List.of();
 
@@ -128,6 +134,11 @@ final class RollbackObserver implements MessageObserver {
     recordDelegation(message.getLockRequest());
     ByteString id = getTransactionId(message);
     id = memberIdsByDelegateId.getOrDefault(id, id);
+    if (message.getRegisterReply().getRegister().getAccepted().hasStaged()) {
+      stagedIds.add(id);
+    } else if (Records.expiresTransaction(message.getRegisterReply().getRegister().getAccepted())) {
+      expiredIds.add(id);
+    }
     for (Voter voter : listVoters(message)) {
       Reply reply = addReply(voter);
       latestReplies.put(sender, reply);
@@ -157,6 +168,12 @@ final class RollbackObserver implements MessageObserver {
   List<Answer> listForkedAnswers() {
     List<Route> chosen = listChosenRoutes();
     return answers.stream().filter(answer -> isForked(answer.reply(), chosen)).toList();
+  }
+
+  /** Returns the answers about staged attempts whose ID a revival has expired afterwards. */
+  List<Answer> listExpiredAnswers() {
+    Set<ByteString> ids = Sets.intersection(stagedIds, expiredIds);
+    return answers.stream().filter(answer -> ids.contains(answer.transactionId())).toList();
   }
 
   /**
