@@ -23,8 +23,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,13 +30,9 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.Records;
-import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.DelegationCodec;
 import org.quorate.protocol.transaction.RequestFingerprint;
-import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.Change;
-import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.DelegationRequest;
 import org.quorate.protocol.wire.Handoff;
@@ -50,11 +44,9 @@ import org.quorate.protocol.wire.Progress;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RegisterRequest;
-import org.quorate.protocol.wire.RelayShard;
 import org.quorate.protocol.wire.Repair;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.RouteRequest;
-import org.quorate.protocol.wire.StagedCommit;
 import org.quorate.protocol.wire.StatusRequest;
 import org.quorate.protocol.wire.ValueOffer;
 import org.quorate.protocol.wire.ValuePiece;
@@ -69,8 +61,8 @@ import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.MessageRule;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 
-/** The member "eve" runs modified code. She may write only calendars. */
-final class DishonestClientScenarioTest extends MemberScenario {
+/** What a member can do with forged messages. */
+final class DishonestClientScenarioTest extends DishonestScenario {
   private static final Predicate<Envelope> PROPOSAL =
       envelope ->
           envelope.message().getRegisterRequest().hasProposal()
@@ -81,16 +73,6 @@ final class DishonestClientScenarioTest extends MemberScenario {
       new Peer(
           encodeText("k".repeat(Peer.KEY_BYTES)),
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 28_000));
-
-  private DishonestClient eve;
-  private AttemptName own;
-
-  @BeforeEach
-  void startDishonestClient() {
-    startLendingCluster(3);
-    eve = addDishonestClient();
-    own = eve.createAttempt();
-  }
 
   @Test
   void cannotSendMessagesOfNodes() {
@@ -148,53 +130,6 @@ final class DishonestClientScenarioTest extends MemberScenario {
     runSeconds(20);
 
     verifyChanges(Map.of());
-  }
-
-  @Test
-  void cannotStageForeignKey() {
-    assertDenied(createStaged(BAN, eve.getTimestamp()), "right write");
-  }
-
-  @Test
-  void cannotStageFutureTimestamp() {
-    sendAndWait(createLock(own, encodeText(CALENDAR), LockRequest.Mode.READ, null));
-    sendAndWait(
-        createLock(own, encodeText(CALENDAR), LockRequest.Mode.UPGRADE, createPut(1, "eve")));
-
-    sendAndWait(createStaged(CALENDAR, 1L << 61));
-
-    verifyChanges(Map.of());
-  }
-
-  @Test
-  void stagedWriteWithoutReadLockLeavesNoBreakRegister() {
-    sendAndWait(createStaged(CALENDAR, eve.getTimestamp()));
-    runSeconds(5);
-
-    assertThat(cluster.sumCounters())
-        .containsKey("staged_resolutions")
-        .doesNotContainKey("staged_break_ballots");
-    verifyChanges(Map.of());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void cannotDirectManyCopiesToRelays(boolean isRead) {
-    LockRequest.Builder request =
-        (isRead
-                ? createLock(own, encodeText(CALENDAR), LockRequest.Mode.READ, null)
-                : createLock(
-                    own, encodeText(CALENDAR), LockRequest.Mode.UPGRADE, createPut(1, "eve")))
-            .getLockRequest().toBuilder()
-                .addAllRelayShards(
-                    Collections.nCopies(
-                        isRead ? 1 : Proposals.MAX_RELAY_SHARD_COUNT + 1,
-                        RelayShard.getDefaultInstance()));
-    List<Envelope> copies = watchMessages(StagedMessages.VOTE_COPY);
-
-    sendAndWait(Message.newBuilder().setLockRequest(request));
-
-    assertThat(copies).isEmpty();
   }
 
   @Test
@@ -752,10 +687,6 @@ final class DishonestClientScenarioTest extends MemberScenario {
                         .setPiece(piece)));
   }
 
-  private DishonestClient addDishonestClient() {
-    return new DishonestClient(cluster, createMember("eve"), List.of(CALENDAR));
-  }
-
   private MessageRule holdOutcomes() {
     return holdMessages(
         envelope ->
@@ -798,73 +729,5 @@ final class DishonestClientScenarioTest extends MemberScenario {
         .setTimeoutMillis(10_000)
         .addAllEntries(DelegationCodec.encodeRequest(request.build(), Map.of()));
     eve.sendMessage(Message.newBuilder().setDelegationRequest(delegation), List.of(nodeA));
-  }
-
-  private void sendAndWait(Message.Builder message) {
-    eve.sendMessage(message);
-    cluster.runFor(Duration.ofMillis(100));
-  }
-
-  private void assertDenied(Message.Builder message, String expectedDetail) {
-    sendAndWait(message);
-    assertThat(
-            eve.getReceivedMessages().stream()
-                .map(Envelope::message)
-                .filter(reply -> reply.getRequestId() == message.getRequestId()))
-        .hasSize(3)
-        .allSatisfy(reply -> assertThat(reply.getForbidden().getDetail()).contains(expectedDetail));
-  }
-
-  private Message.Builder createLock(
-      AttemptName attempt, ByteString key, LockRequest.Mode mode, @Nullable Change change) {
-    LockRequest.Entry.Builder entry = LockRequest.Entry.newBuilder().setKey(key).setMode(mode);
-    return Message.newBuilder()
-        .setLockRequest(
-            LockRequest.newBuilder()
-                .setTransactionId(attempt.transactionId())
-                .setAttemptId(attempt.attemptId())
-                .setAttemptNonce(attempt.nonce())
-                .setPriority(1)
-                .setTimestamp(eve.getTimestamp())
-                .setExpiresAtMillis(Long.MAX_VALUE)
-                .setRecoveryDelayMillis(Integer.MAX_VALUE)
-                .addEntries(change == null ? entry : entry.setChange(change)));
-  }
-
-  private Message.Builder createStaged(String key, long timestamp) {
-    StagedCommit.Builder staged =
-        StagedCommit.newBuilder()
-            .setTimestamp(timestamp)
-            .addWrites(
-                StagedCommit.Write.newBuilder()
-                    .setKey(encodeText(key))
-                    .setVersion(2)
-                    .setLockOrigin(ShardRoute.decode(getRoute()).getId().toOrigin()));
-    RegisterRequest request = createProposal(own, 0, key).getRegisterRequest();
-    return Message.newBuilder()
-        .setRegisterRequest(
-            request.toBuilder()
-                .setProposal(
-                    request.getProposal().toBuilder()
-                        .clearConditionKeys()
-                        .setDecision(Decision.newBuilder().setStaged(staged))));
-  }
-
-  private Message.Builder createProposal(AttemptName attempt, long ballot, String key) {
-    return Message.newBuilder()
-        .setRegisterRequest(
-            RegisterRequest.newBuilder()
-                .setTransactionId(attempt.transactionId())
-                .setAttemptId(attempt.attemptId())
-                .setAttemptNonce(attempt.nonce())
-                .setBallot(ballot)
-                .setProposal(
-                    Proposal.newBuilder()
-                        .setDecision(Records.createCommit(eve.getTimestamp()))
-                        .addConditionKeys(encodeText(key))
-                        .addWrites(
-                            KeyChange.newBuilder()
-                                .setKey(attempt.getReceiptKey())
-                                .setChange(createPut(0, "")))));
   }
 }

@@ -73,8 +73,7 @@ class LockingReadScenarioTest extends ShardedScenario {
     cluster.setStagedCommitPermitted(false);
     List<SimulatedClient> clients = addClients(3);
     // A waiter forwards its predecessor's commit, whose nonce it does not know.
-    var hasNonce =
-        Messages.matchMessage(sent -> sent.getOutcomeAnnouncement().getAttemptNonce() != 0);
+    var hasNonce = matchMessage(sent -> sent.getOutcomeAnnouncement().getAttemptNonce() != 0);
     dropMessages(ANNOUNCEMENT.and(Messages.FROM_NODE.or(hasNonce)).or(RECOVERY));
     MessageRule commits = holdMessages(CHANGE.or(BALLOT_ZERO));
     List<Call> calls = new ArrayList<>();
