@@ -55,6 +55,7 @@ Each file records one design decision: the problem, every option with its number
 - [Repair that costs what changed](repair-cost.md)
 - [Faults that take a quarter of an aged network](regional-faults.md)
 - [Choosing between two chains](conflicts.md)
+- [A network is founded once](founding.md)
 - [Restoring an export with its credentials](restore.md)
 - [Counting machines](counting-machines.md)
 - [A prefix chooses no chain](prefix-chooses-no-chain.md)

@@ -57,6 +57,7 @@ public final class QuorateCommand {
           InviteCommand.class,
           CredentialCommand.class,
           NodeCommand.class,
+          FoundCommand.class,
           LeaveCommand.class,
           RecoverCommand.class,
           GatewayCommand.class,

@@ -53,6 +53,25 @@ class LocalClusterTest {
   }
 
   @Test
+  void continuesAfterKillThatPrecededThreeOwners(@TempDir Path directory) throws Exception {
+    var layout = ClusterLayout.createOnFreePorts(directory, InetAddress.getLoopbackAddress(), 3);
+    try (LocalCluster cluster = LocalCluster.start(layout, LAUNCHER, null)) {
+      cluster.killNode(1);
+      cluster.killNode(2);
+      while (Files.exists(layout.getNodeDirectory(0).resolve("founding"))) {
+        assertThat(cluster.describeExitedNodes()).isEmpty();
+        Thread.sleep(50);
+      }
+      cluster.killAllNodes();
+    }
+
+    try (LocalCluster cluster = LocalCluster.start(layout, LAUNCHER, null)) {
+      cluster.waitUntilReady(READY_TIMEOUT);
+      cluster.killAllNodes();
+    }
+  }
+
+  @Test
   void replacementOfRetiredNodeKeepsRecordsThatAreSetAside(@TempDir Path directory)
       throws IOException {
     var layout = ClusterLayout.createOnFreePorts(directory, InetAddress.getLoopbackAddress(), 3);

@@ -54,6 +54,7 @@ final class NodeIncarnation {
   private final Predicate<LeaveRequest> leaveHandler;
   private final NodeStateMachine stateMachine;
   private final CloneGuard cloneGuard;
+  private final FoundingPermitKeeper permitKeeper;
   private volatile Peer peer;
   private boolean isStopped;
   private int recentMessageCount;
@@ -135,6 +136,11 @@ final class NodeIncarnation {
               store.recordIdentity();
               return machine;
             });
+    permitKeeper =
+        new FoundingPermitKeeper(
+            runtime,
+            FoundingPermit.locatePermit(config.dataDirectory),
+            stateMachine.getFoundingGate());
     runtime.getLoop().execute(this::pollAddresses);
     endpoint.start(this::dispatchMessage);
     runtime.getLoop().execute(this::adaptBatching);
@@ -158,6 +164,8 @@ final class NodeIncarnation {
       NodeIncarnation incarnation =
           new NodeIncarnation(runtime, config, invite, statusExtension, leaveHandler);
       RestoreNotifier.startNotices(directory, runtime, config, invite.getGeneration());
+      // Last, so that a start that fails leaves the permit.
+      incarnation.permitKeeper.start();
       return incarnation;
     } catch (IOException | RuntimeException | Error exception) {
       runtime.close();
@@ -232,6 +240,7 @@ final class NodeIncarnation {
     } finally {
       isStopped = true;
       runtime.close();
+      permitKeeper.passPermitOn();
     }
   }
 

@@ -31,6 +31,7 @@ import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ReplicaTable;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.replica.StartLineage;
+import org.quorate.node.replica.restart.FoundingGate;
 import org.quorate.node.revocation.CredentialGate;
 import org.quorate.node.revocation.RevocationCatchUp;
 import org.quorate.node.revocation.RevocationGossip;
@@ -278,6 +279,11 @@ public final class NodeStateMachine implements MessageHandler {
   /** Hands off every shard, and then runs {@code onDrained}. */
   public void drain(DrainMode mode, Runnable onDrained) {
     store.sync(() -> shards.drain(mode, onDrained));
+  }
+
+  /** Returns what decides whether this incarnation may found a new network. */
+  public FoundingGate getFoundingGate() {
+    return shards.getFoundingGate();
   }
 
   /** See {@link Dht#setAddressPolicy}. */

@@ -97,7 +97,8 @@ public final class QuorateNode implements AutoCloseable {
   /**
    * Creates a network whose only node is the one in the data directory, and returns its invite. The
    * node is not started; {@link #start} it with the same {@code config}. The network serves
-   * requests once it has three nodes, unless {@code genesis} makes it a single-node network.
+   * requests once it has three nodes, unless {@code genesis} makes it a single-node network. See
+   * {@link #permitFounding} for a crash or a reboot before then.
    *
    * @param genesis the parameters that are fixed for the life of the network
    * @throws IllegalArgumentException if {@code config} has an invite, {@code genesis} is invalid,
@@ -199,10 +200,29 @@ public final class QuorateNode implements AutoCloseable {
       if (replacedInvite != null) {
         RestoreNotifier.recordRestore(directory, replacedInvite);
       }
+      if (!invite.getGenesis().getSingleNode()) {
+        FoundingPermit.locatePermit(directory.getPath()).writePermit();
+      }
       // Last, so that an interrupted creation leaves no invite to a network without a shard.
       directory.moveText(TextFile.PENDING_INVITE, TextFile.INVITE);
       return addressedInvite;
     }
+  }
+
+  /**
+   * Lets the first node found its network after a crash or a reboot that preceded three owners.
+   * Until then the node waits, because it cannot tell those from a restored snapshot. It may be
+   * running. Call this only if the network has never had three owners, and never at every start: a
+   * restored node would found a second network, which stops the first when they meet.
+   *
+   * @throws IllegalArgumentException if {@code dataDirectory} has no store
+   */
+  public static void permitFounding(Path dataDirectory) throws IOException {
+    checkArgument(
+        DataDirectory.hasStore(dataDirectory),
+        "%s is no data directory of a node, because it has no store",
+        dataDirectory);
+    FoundingPermit.locatePermit(dataDirectory).writePermit();
   }
 
   /**

@@ -7,6 +7,7 @@ import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.replica.handoff.HandoffDriver;
 import org.quorate.node.replica.handoff.SplitRule;
+import org.quorate.node.replica.restart.FoundingGate;
 import org.quorate.node.replica.restart.ReplicaResumer;
 import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
@@ -142,6 +143,8 @@ record ReplicaStatus(
               + replica
               + " until every owner answers. Start the missing owners. If they are gone, revive the"
               + " shard with \"quorate recover --invite FILE\".");
+    } else if (resumer.getFoundingGate().lacksPermit(replica)) {
+      status.addWarnings(FoundingGate.MISSING_PERMIT_WARNING);
     } else if (replica.getConfiguration().getAwaitsOwners()
         && !replica.getStored().hasSuccessors()) {
       status.addWarnings(

@@ -19,6 +19,7 @@ import org.quorate.node.replica.health.FailureDetector;
 import org.quorate.node.replica.health.HeartbeatService;
 import org.quorate.node.replica.restart.ConflictReporter;
 import org.quorate.node.replica.restart.EpochProber;
+import org.quorate.node.replica.restart.FoundingGate;
 import org.quorate.node.replica.restart.ReplicaResumer;
 import org.quorate.node.replica.restart.RestoreNotices;
 import org.quorate.node.replica.retention.RetentionClock;
@@ -167,6 +168,10 @@ public final class ShardManager {
   }
 
   /** Adds the replicas and their warnings to {@code status}. */
+  public FoundingGate getFoundingGate() {
+    return resumer.getFoundingGate();
+  }
+
   public void describeReplicas(StatusReply.Builder status) {
     new ReplicaStatus(context, resumer, Maps.transformValues(activeReplicas, ActiveReplica::driver))
         .describeReplicas(status);

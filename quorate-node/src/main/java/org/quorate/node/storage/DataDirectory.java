@@ -43,6 +43,8 @@ public final class DataDirectory implements Closeable {
     PENDING_INVITE("invite.pending"),
     /** The time of the restore that has created the network, and the invite that it replaces. */
     REPLACED_INVITE("replaced-invite"),
+    /** Lets one incarnation found the network, which awaits its owners. */
+    FOUNDING("founding"),
     /** Present once the node has left its network for good; holds the time. */
     RETIRED("retired");
 
@@ -131,8 +133,19 @@ public final class DataDirectory implements Closeable {
   /** Atomically and durably stores {@code text}, owner-only, unless {@code file} already has it. */
   public void writeText(TextFile file, String text) throws IOException {
     if (!text.equals(readText(file))) {
-      DurableFiles.replaceFile(path.resolve(file.fileName), (text + "\n").getBytes(UTF_8));
+      writeText(path, file, text);
     }
+  }
+
+  /** Like the other overload, for a {@code directory} that a running node may have locked. */
+  public static void writeText(Path directory, TextFile file, String text) throws IOException {
+    DurableFiles.replaceFile(directory.resolve(file.fileName), (text + "\n").getBytes(UTF_8));
+  }
+
+  /** Durably deletes {@code file} in {@code directory}, if it exists. */
+  public static void deleteText(Path directory, TextFile file) throws IOException {
+    Files.deleteIfExists(directory.resolve(file.fileName));
+    DurableFiles.syncFile(directory);
   }
 
   /** Atomically and durably replaces {@code target} with {@code source}. */

@@ -33,6 +33,7 @@ import org.quorate.api.Invite;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.Readiness;
+import org.quorate.node.QuorateNode;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.files.DurableFiles;
@@ -272,6 +273,11 @@ public final class LocalCluster implements AutoCloseable {
           joinedNetwork == null || joinedNetwork.getNetworkId().equals(stored.getNetworkId()),
           "directory %s belongs to another network than the invite",
           layout.directory());
+      if (joinedNetwork == null && DataDirectory.hasStore(layout.getNodeDirectory(0))) {
+        // The last run may have been killed before three owners. All nodes start together here, so
+        // those of a founded network contradict a restored first node before it resumes.
+        QuorateNode.permitFounding(layout.getNodeDirectory(0));
+      }
       return joinedNetwork == null ? stored : joinedNetwork;
     }
     if (joinedNetwork != null) {

@@ -54,6 +54,10 @@ public final class SimulatedNode extends SimulatedPeer {
   private List<Peer> bootstrapPeers = List.of();
   private boolean storeAuthentic = true;
   private boolean isStoreSuspect;
+
+  /** Whether the disk has an unused founding permit. That of an image has been used. */
+  private boolean hasFoundingPermit;
+
   private boolean diskFull;
   private boolean isArchiveFailing;
   private long serialHash = 1;
@@ -104,6 +108,10 @@ public final class SimulatedNode extends SimulatedPeer {
     NodeStateMachine machine = startProcess(this::createStateMachine);
     stateMachine = machine;
     getProcess().setCorruptionHandler(exception -> replaceCorruptStore());
+    if (hasFoundingPermit) {
+      hasFoundingPermit = false;
+      machine.getFoundingGate().grantPermit();
+    }
     execute(machine::start);
     intactIncarnations.add(machine.getStatus().getNode().getIncarnation());
   }
@@ -117,6 +125,21 @@ public final class SimulatedNode extends SimulatedPeer {
       storage = null;
       stateMachine = null;
     }
+  }
+
+  /** Does what {@code quorate found} does. */
+  public void permitFounding() {
+    logEvent("may found its network");
+    if (stateMachine == null) {
+      hasFoundingPermit = true;
+    } else {
+      execute(stateMachine.getFoundingGate()::grantPermit);
+    }
+  }
+
+  /** Returns whether the node is running, and needs {@link #permitFounding} to found a network. */
+  public boolean awaitsFoundingPermit() {
+    return stateMachine != null && stateMachine.getFoundingGate().awaitsPermit();
   }
 
   /** Crashes the node if it is running, and starts it. */
@@ -267,6 +290,7 @@ public final class SimulatedNode extends SimulatedPeer {
           .scheduleMillis(
               QUIT_POLL_MILLIS, () -> pollQuit(remainingMillis - QUIT_POLL_MILLIS, onExit));
     } else {
+      hasFoundingPermit |= stateMachine != null && stateMachine.getFoundingGate().mayFoundNetwork();
       crash();
       onExit.run();
     }
@@ -342,6 +366,7 @@ public final class SimulatedNode extends SimulatedPeer {
 
   /** Makes the next start create a network. */
   void createNetwork() {
+    hasFoundingPermit = true;
     storePreparation =
         store ->
             NodeStateMachine.createNetwork(
@@ -426,6 +451,7 @@ public final class SimulatedNode extends SimulatedPeer {
     logEvent(description);
     stoppedImage = image;
     storeAuthentic = authentic;
+    hasFoundingPermit = false;
     isStoreSuspect = false;
     intactIncarnations.clear();
   }

@@ -48,6 +48,7 @@ class WrongClockScenarioTest extends ShardedScenario {
       if (index < wrongNodeCount) {
         node.crash();
         node.setClockOffset(Duration.ofDays(offsetDays));
+        node.permitFounding();
         node.start();
       }
       runSeconds(70);

@@ -58,6 +58,7 @@ public final class ReplicaResumer {
 
   private final ShardContext context;
   private final RestoreNotices notices;
+  private final FoundingGate founding;
   private final Map<RoleId, History> histories = new HashMap<>();
   private final Map<RoleId, Attempt> attempts = new HashMap<>();
 
@@ -70,6 +71,7 @@ public final class ReplicaResumer {
   public ReplicaResumer(ShardContext context, RestoreNotices notices) {
     this.context = context;
     this.notices = notices;
+    founding = new FoundingGate(context.replicas(), context.lineage());
     context
         .replicas()
         .addListener(
@@ -80,6 +82,10 @@ public final class ReplicaResumer {
                 endAttempt(replica.getId());
               }
             });
+  }
+
+  public FoundingGate getFoundingGate() {
+    return founding;
   }
 
   public void handleTick() {
@@ -265,6 +271,7 @@ public final class ReplicaResumer {
         && !context.replicas().getForks().isFork(replica.getStored())
         && !context.replicas().getConflicts().isStopped(replica)
         && !notices.isNetworkReplaced()
+        && !founding.lacksPermit(replica)
         && !context.replicas().getForks().isDiscarded(replica.getShard())
         && !isSuperseded(replica)
         && 1 + countReplies(replica, view -> true) >= replica.getQuorumSize()

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedCluster;
@@ -38,6 +39,8 @@ final class FaultInjector implements MessageObserver {
           Message.BodyCase.DELTA_REPLY);
 
   private static final List<Long> REPLACEMENT_DELAYS_MILLIS = List.of(15_000L, 30_000L);
+
+  private static final long FOUNDING_POLL_MILLIS = 1_000;
 
   private final SimulatedCluster cluster;
   private final RunPlan plan;
@@ -89,6 +92,18 @@ final class FaultInjector implements MessageObserver {
     cluster.getNetwork().setLinkModel(networkFaults);
     cluster.getNetwork().addObserver(this);
     context.scheduleStep(choices.random().nextLong(plan.faultGapMillis()), this::injectFirstFault);
+    cluster.getQueue().scheduleMillis(FOUNDING_POLL_MILLIS, this::permitFirstFounding);
+  }
+
+  /** An operator permits a founding only while the network has never had three owners. */
+  private void permitFirstFounding() {
+    if (context.budget.getNeededConfigurations().stream()
+        .allMatch(Configuration::getAwaitsOwners)) {
+      cluster.getRunningNodes().stream()
+          .filter(SimulatedNode::awaitsFoundingPermit)
+          .forEach(SimulatedNode::permitFounding);
+      cluster.getQueue().scheduleMillis(FOUNDING_POLL_MILLIS, this::permitFirstFounding);
+    }
   }
 
   /** Ends every fault, and does what an operator would have to do. */

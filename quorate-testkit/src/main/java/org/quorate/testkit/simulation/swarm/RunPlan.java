@@ -13,6 +13,7 @@ import org.quorate.testkit.simulation.network.LinkModel;
 /**
  * The parameters that a seed draws before its run starts.
  *
+ * @param isSingleNode whether the network serves requests before it has three owners
  * @param maxDelayMillis the one-way delay is between a sixth of this and this
  * @param settlesFirst whether the faults wait until the initial nodes have joined
  * @param faultPhaseMillis how long faults are injected and transactions arrive
@@ -24,6 +25,7 @@ import org.quorate.testkit.simulation.network.LinkModel;
  */
 record RunPlan(
     int nodeCount,
+    boolean isSingleNode,
     int maxDelayMillis,
     long syncLatencyMicros,
     @Nullable DatagramSettings datagrams,
@@ -50,6 +52,7 @@ record RunPlan(
     WorkloadPlan workload = WorkloadPlan.drawPlan(choices, nodeCount, maxDelayMillis);
     return new RunPlan(
         nodeCount,
+        /* isSingleNode= */ nodeCount < 3,
         maxDelayMillis,
         choices.drawLogUniform(100, 50_000),
         choices.drawChance(0.2)
@@ -82,8 +85,19 @@ record RunPlan(
 
   /** Returns this plan with {@code newFaults}, and at least 3 nodes. */
   RunPlan replaceFaults(List<FaultKind> newFaults, long minFaultPhaseMillis) {
+    return copyPlan(newFaults, minFaultPhaseMillis, /* newIsSingleNode= */ false);
+  }
+
+  /** Returns this plan for a single-node network that grows to at least 3 nodes. */
+  RunPlan startAsSingleNode() {
+    return copyPlan(faults, faultPhaseMillis, /* newIsSingleNode= */ true);
+  }
+
+  private RunPlan copyPlan(
+      List<FaultKind> newFaults, long minFaultPhaseMillis, boolean newIsSingleNode) {
     return new RunPlan(
         Math.max(nodeCount, 3),
+        newIsSingleNode,
         maxDelayMillis,
         syncLatencyMicros,
         datagrams,
@@ -115,7 +129,7 @@ record RunPlan(
                     .setRetentionMillis(retentionMillis)
                     .setEligibilityMillis(eligibilityMillis)
                     .setSplitBytes(splitBytes)
-                    .setSingleNode(nodeCount < 3))
+                    .setSingleNode(isSingleNode))
         .withDatagrams(datagrams)
         .withLinks(LinkModel.createUniform(maxDelay.dividedBy(6), maxDelay))
         .withSyncLatency(Duration.ofNanos(syncLatencyMicros * 1_000));

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Random runs with many rollbacks. One in five of those with few nodes ends a conflict. */
+/** Random runs with many rollbacks, in single-node networks, whose founder needs no permit. */
 @Tag("slow")
 class RandomConflictRecoveryTest {
   private static final int RECOVERY_COUNT = 4;
@@ -21,8 +21,8 @@ class RandomConflictRecoveryTest {
           new RandomRun(
               seed,
               plan ->
-                  plan.emphasizeFault(
-                      FaultKind.PARTITIONED_ROLLBACK, /* minFaultPhaseMillis= */ 0));
+                  plan.emphasizeFault(FaultKind.PARTITIONED_ROLLBACK, /* minFaultPhaseMillis= */ 0)
+                      .startAsSingleNode());
       if (run.getPlan().nodeCount() > MAX_NODE_COUNT
           || run.getPlan().maxDelayMillis() > MAX_DELAY_MILLIS) {
         continue;

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -25,9 +24,6 @@ class RandomRunTest {
   /** More seeds with a known issue may show a new way to trigger it, and have to be replayed. */
   private static final int MAX_KNOWN_ISSUE_SEED_COUNT = 2;
 
-  /** Replayed seeds in which nodes return from snapshots in a partition, and stop the network. */
-  private static final Set<Long> REPLAYED_STOP_SEEDS = Set.of(43L, 91L, 99L);
-
   @Test
   void quickSeedsKeepEveryPromise() throws Exception {
     Map<Long, String> failures = new ConcurrentSkipListMap<>();
@@ -41,7 +37,7 @@ class RandomRunTest {
             result -> {
               if (result.hasUnexplainedFailure()) {
                 failures.put(result.seed(), String.valueOf(result.failure()));
-              } else if (result.knownIssue() != null && !isReplayedStop(result)) {
+              } else if (result.knownIssue() != null) {
                 knownIssues.put(result.seed(), result.getFailureKind());
               }
             });
@@ -59,17 +55,6 @@ class RandomRunTest {
             "staged_renunciations",
             "staged_writes_kept",
             "staged_writes_broken");
-  }
-
-  /** Such a run has kept the older chain, and has then passed every check of its history. */
-  private static boolean isReplayedStop(RunResult result) {
-    Set<String> counterNames = result.counters().keySet();
-    return REPLAYED_STOP_SEEDS.contains(result.seed())
-        && KnownIssues.CONFLICT.equals(result.knownIssue())
-        && counterNames.contains("fault_partitioned_rollback")
-        && !counterNames.contains(RandomRun.INCONCLUSIVE_COUNTER)
-        && !counterNames.contains(KnownIssues.FORKED_PAYMENT_COUNTER)
-        && !counterNames.contains(KnownIssues.FORKED_SETTLEMENT_COUNTER);
   }
 
   @ParameterizedTest
