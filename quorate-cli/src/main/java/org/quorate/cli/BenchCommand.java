@@ -27,7 +27,6 @@ import org.quorate.testkit.bench.ShareResult;
 import org.quorate.testkit.cluster.AddressRange;
 import org.quorate.testkit.cluster.ClusterLayout;
 import org.quorate.testkit.cluster.NodeLauncher;
-import org.quorate.testkit.profile.Profile;
 import org.quorate.testkit.profile.Profiles;
 import org.quorate.testkit.workload.Share;
 import picocli.CommandLine.Command;
@@ -78,6 +77,11 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Only the first N shares run clients, and the others only nodes. Default: all.")
   private @Nullable Integer clientShareCount;
+
+  @Option(
+      names = "--separate-clients",
+      description = "The shares with clients run no nodes, and the others divide all among them.")
+  private boolean separatesClients;
 
   @Option(
       names = "--resume",
@@ -250,6 +254,11 @@ final class BenchCommand implements Callable<Integer> {
     checkArgument(
         !resume || (resultFile != null && dataDirectory != null && basePort != null),
         "--resume needs --result, --data-directory and --base-port");
+    checkArgument(
+        !separatesClients
+            || (inviteFile != null && clientShareCount != null && clientShareCount < share.count()),
+        "--separate-clients needs --invite, and --client-shares below the share count %s",
+        share.count());
     if (startSeconds != null && !resume) {
       long waitSeconds = startSeconds - Instant.now().getEpochSecond();
       checkArgument(
@@ -287,8 +296,12 @@ final class BenchCommand implements Callable<Integer> {
   private ProcessTestbed startTestbed(BenchmarkSettings settings, Share share, Path directory)
       throws IOException {
     Invite invite = inviteFile == null ? null : InviteOption.readInvite(inviteFile);
-    Profile.Nodes nodes = settings.profile().nodes();
-    int defaultCount = invite != null && shareText == null ? 0 : share.spreadCount(nodes.count());
+    int firstIndex = separatesClients ? requireNonNull(clientShareCount) : 0;
+    int defaultCount =
+        (invite != null && shareText == null) || share.index() < firstIndex
+            ? 0
+            : new Share(share.index() - firstIndex, share.count() - firstIndex)
+                .spreadCount(settings.profile().nodes().count());
     int localCount = nodeCount == null ? defaultCount : nodeCount;
     AddressRange clientHosts =
         clientHost == null ? null : new AddressRange(clientHost, clientHostCount);

@@ -143,6 +143,57 @@ class BenchCommandTest {
 
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void countsNodesOnceAndFollowsOutageInAShareWithoutNodes(@TempDir Path directory)
+      throws IOException {
+    String outage =
+        """
+        [repair]
+        outages = [
+          { kind = "kill", fraction = 0.0, node_count = 1, start_seconds = 4, duration_seconds = 2 },
+        ]
+        """;
+    Path profile = Files.writeString(directory.resolve("outage.toml"), PROFILE + outage);
+    int port =
+        ClusterLayout.createOnFreePorts(directory, InetAddress.getLoopbackAddress(), 3).basePort();
+    CommandResult init =
+        CommandResult.runCommand(
+            "init",
+            "--eligibility-delay=1s",
+            "--data-directory=" + directory.resolve("data-1/node-0"),
+            "--listen=127.0.0.1:" + port);
+    String invite = "--invite=" + Files.writeString(directory.resolve("invite"), init.output());
+    CompletableFuture<CommandResult> clients =
+        CompletableFuture.supplyAsync(
+            () -> runShare(profile, 0, port, invite, "--separate-clients"),
+            task -> new Thread(task).start());
+    CommandResult nodes = runShare(profile, 1, port, invite, "--separate-clients");
+    assertThat(nodes.exitCode()).as("%s", nodes).isZero();
+    assertThat(clients.join().exitCode()).as("%s", clients.join()).isZero();
+
+    Path table = directory.resolve("table.md");
+    CommandResult merged =
+        runMerge(directory, directory.resolve("history-1"), "--json", "--time-table=" + table);
+
+    assertThat(merged.exitCode()).as("%s", merged).isZero();
+    JsonNode report = new ObjectMapper().readTree(merged.output());
+    assertThat(report.path("node_count").asInt()).isEqualTo(3);
+    assertThat(report.at("/outages/0/node_count").asInt()).isOne();
+    assertThat(report.at("/outages/0/with_quorum/result_count").asInt()).isPositive();
+    assertThat(report.path("node_counters_per_booking"))
+        .isNotEmpty()
+        .allMatch(count -> count.asDouble() > 0);
+    assertThat(readStartMicros(directory.resolve("result-0")))
+        .isEqualTo(readStartMicros(directory.resolve("result-1")));
+    assertThat(Files.readString(table))
+        .contains("**A booking**", "Nodes join", "Share 0, clients", "`batch_wait`", "`sync`");
+  }
+
+  private static long readStartMicros(Path resultFile) throws IOException {
+    return ShareResult.readFile(resultFile).logs().get(0).startMicros();
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void resumesAShareThatWasKilledWithItsNode(@TempDir Path directory) throws Exception {
     Path profile = Files.writeString(directory.resolve("profile.toml"), PROFILE);
     int port =
@@ -228,7 +279,6 @@ class BenchCommandTest {
     String[] arguments = {
       "bench",
       "--profile=" + profile,
-      "--duration=3s",
       "--warm-up=1s",
       "--client-threads=1",
       "--run-id=test",
@@ -237,7 +287,8 @@ class BenchCommandTest {
       "--base-port=" + basePort,
       "--data-directory=" + profile.resolveSibling("data-" + index),
       "--history=" + profile.resolveSibling("history-" + index),
-      "--result=" + profile.resolveSibling("result-" + index)
+      "--result=" + profile.resolveSibling("result-" + index),
+      "--duration=" + (profile.endsWith("outage.toml") ? "8s" : "3s")
     };
     return ObjectArrays.concat(arguments, extraArguments, String.class);
   }
@@ -253,6 +304,7 @@ class BenchCommandTest {
           --share=1/2               | --share needs --run-id or --start-at
           --start-at=5              | --start-at must be within the next day
           --client-shares=2         | client share count must be between 1 and 1, got 2
+          --separate-clients        | --separate-clients needs --invite, and --client-shares
           --resume                  | --resume needs --result
           --run-id=a/b              | run ID must be
           --scale=5                 | node count must be between 1 and 2000

@@ -58,6 +58,8 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private long busyNanos;
   private long busyNanosAtPoll;
   private long pollGapNanos;
+  private long pollEndNanos = originNanos;
+  private long batchWaitNanos;
 
   private final Object lock = new Object();
   // The next four fields are guarded by lock.
@@ -199,6 +201,14 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(pollGapNanos);
   }
 
+  /**
+   * Returns how long the loop has neither run tasks nor watched the sockets before its last poll:
+   * it has waited for that batch, and then for a core.
+   */
+  long getBatchWaitMillis() {
+    return batchWaitNanos / NANOS_PER_MILLI;
+  }
+
   /** Returns a buffer that all sockets of this loop share; valid within one system call. */
   ByteBuffer getSocketBuffer() {
     return socketBuffer;
@@ -244,12 +254,18 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   /** Returns false after the last iteration. */
   private boolean runIteration() throws IOException {
     boolean isBatchDue = waitForBatch();
+    long startNanos = System.nanoTime();
     if (isBatchDue) {
+      long pollStartNanos = startNanos;
       pollSockets();
+      startNanos = System.nanoTime();
       pollGapNanos = busyNanos - busyNanosAtPoll;
       busyNanosAtPoll = busyNanos;
+      // A poll that has blocked found no datagram at its start.
+      boolean hasBlocked = startNanos - pollStartNanos >= NANOS_PER_MILLI;
+      batchWaitNanos = hasBlocked ? 0 : pollStartNanos - pollEndNanos - pollGapNanos;
+      pollEndNanos = startNanos;
     }
-    long startNanos = System.nanoTime();
     nextBatchNanos = isBatchDue ? startNanos + batchingNanos : nextBatchNanos;
     List<Runnable> tasks;
     boolean running;

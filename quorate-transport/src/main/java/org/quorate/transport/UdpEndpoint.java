@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.runtime.DurationHistogram;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Message;
@@ -45,6 +46,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   private final EventLoop loop;
   private final InetSocketAddress bindAddress;
   private final Counters counters;
+  private final DurationHistogram batchWaits;
   private final DatagramTransport transport;
   private final FairQueue<byte[]> inbound;
   private final SourceSockets sourceSockets;
@@ -65,6 +67,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
     this.loop = loop;
     this.bindAddress = bindAddress;
     counters = context.counters();
+    batchWaits = counters.getHistogram("batch_wait");
     inbound = new FairQueue<>(counters);
     transport =
         new DatagramTransport(context, membership, this::sendDatagram, this::deliverMessage);
@@ -314,6 +317,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
         byte[] datagram = new byte[buffer.remaining()];
         buffer.get(datagram);
         readDatagramCount++;
+        batchWaits.addSample(loop.getBatchWaitMillis());
         sourceSockets.recordArrival(source, readable);
         inbound.addDatagram(source, datagram, datagram.length, arrivalMillis);
       }

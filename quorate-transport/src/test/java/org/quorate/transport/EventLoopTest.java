@@ -62,6 +62,25 @@ class EventLoopTest {
   }
 
   @Test
+  void batchWaitCountsThePauseBeforeAPollButNoBlockedPoll() {
+    CompletableFuture<Long> afterBlockedPoll = new CompletableFuture<>();
+    CompletableFuture<Long> afterPause = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.setBatchingInterval(Duration.ofMillis(200));
+          loop.schedule(
+              1_000,
+              () -> {
+                afterBlockedPoll.complete(loop.getBatchWaitMillis());
+                loop.schedule(1, () -> afterPause.complete(loop.getBatchWaitMillis()));
+              });
+        });
+
+    assertThat(afterBlockedPoll.join()).isZero();
+    assertThat(afterPause.join()).isPositive();
+  }
+
+  @Test
   void busyTimeCountsTasksButNoWaits() {
     long startMillis = loop.getMonotonicMillis();
     CompletableFuture<Long> busyMillis = new CompletableFuture<>();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.quorate.protocol.wire.StatusReply;
+import org.quorate.testkit.bench.MachineLog.Phase;
 import org.quorate.testkit.history.ClientRange;
 import org.quorate.testkit.history.HistoryRecorder;
 import org.quorate.testkit.history.Operation;
@@ -26,7 +28,7 @@ import org.quorate.testkit.workload.Dataset;
 import org.quorate.testkit.workload.Interval;
 import org.quorate.testkit.workload.LoadGenerator;
 import org.quorate.testkit.workload.Measurements;
-import org.quorate.testkit.workload.OutageLog;
+import org.quorate.testkit.workload.NodeScope;
 import org.quorate.testkit.workload.Share;
 import org.quorate.testkit.workload.Workload;
 import org.slf4j.Logger;
@@ -42,6 +44,9 @@ public final class BenchmarkRun {
 
   /** How long a share's nodes stay after the last barrier, so that the others can read it too. */
   private static final long LINGER_MICROS = 10_000_000;
+
+  /** The time that the shares get to read a barrier. A later one has a shorter warm-up. */
+  private static final long BARRIER_MICROS = 5_000_000;
 
   private final BenchmarkSettings settings;
   private final ShareOptions options;
@@ -70,7 +75,7 @@ public final class BenchmarkRun {
     Dataset dataset = new Dataset(settings.profile(), settings.guarded(), settings.runId());
     HistoryRecorder recorder = new HistoryRecorder(testbed::getMicros, history);
     dataset.declareLedgers(recorder);
-    workload = new Workload(settings.profile(), dataset, recorder, new OutageLog(settings.seed()));
+    workload = new Workload(settings.profile(), dataset, recorder, settings.seed());
     // The run ID is mixed in so that runs on one network never draw the same transaction IDs.
     seeds =
         new SplittableRandom(
@@ -117,10 +122,10 @@ public final class BenchmarkRun {
     LOGGER.info("Turning delay and loss on; every client downloads the routes");
     testbed.setNetworkConditionsEnabled(true);
     long downloadMicros = testbed.getMicros();
-    runOnAllLoops(index -> generators.get(index).warmUpClients());
+    results.runPhase(
+        Phase.ROUTES, () -> runOnAllLoops(index -> generators.get(index).warmUpClients()));
     LOGGER.info(
         "The clients were ready after {} ms", (testbed.getMicros() - downloadMicros) / 1_000);
-    waitForShares("warm");
     Interval interval = scheduleInterval(startMicros);
     results.startMonitor(
         new ShareLog(share.index(), interval.startMicros(), clientRanges, List.of(), List.of()));
@@ -144,6 +149,7 @@ public final class BenchmarkRun {
     options.checkResumable(settings, saved);
     testbed.setNetworkConditionsEnabled(true);
     ShareLog log = saved.logs().get(0);
+    setScope(new NodeScope(/* runHasNodes= */ true, /* isFirst= */ false));
     results.restoreResult(saved);
     List<StatusReply> statuses =
         loops.runOnFirstLoop(() -> observer.pollStatuses(this::isComplete, RESTART_TIMEOUT));
@@ -162,16 +168,17 @@ public final class BenchmarkRun {
   /** Measures from {@code firstSecond}, waits for {@code activity} to end, and runs the audit. */
   private ShareResult finishRun(Interval interval, int firstSecond, CompletableFuture<?> activity)
       throws IOException {
-    results.monitorInterval(interval, firstSecond);
+    results.runPhase(Phase.MEASUREMENT, () -> results.monitorInterval(interval, firstSecond));
     LOGGER.info("Waiting for the transactions of vanished coordinators to settle");
-    results.runStep(() -> testbed.waitForResult(activity));
+    results.runPhase(
+        Phase.SETTLEMENT, () -> results.runStep(() -> testbed.waitForResult(activity)));
     workload.recorder().finishOpenCalls();
     results.runStep(results::saveUnfinishedResult);
     // A share without clients may have lost power for good, so nobody waits for it any more.
     results.runStep(() -> waitForShares("settled", options.clientShareCount()));
     results.runStep(this::countLocks);
     testbed.setNetworkConditionsEnabled(false);
-    results.runStep(this::auditRecords);
+    results.runPhase(Phase.AUDIT, () -> results.runStep(this::auditRecords));
     results.runStep(results::saveFinalResult);
     try {
       waitForShares("audited", options.clientShareCount());
@@ -186,18 +193,27 @@ public final class BenchmarkRun {
   private void formNetwork() throws IOException {
     LOGGER.info(
         "Waiting for {} nodes to form the network", testbed.getNodes().getRunningNodes().size());
-    testbed.waitUntilReady();
+    long nodeCount = testbed.getNodes().getRunningNodes().size();
+    results.runPhase(Phase.JOIN, testbed::waitUntilReady);
     if (share.count() > 1) {
-      waitForShares("joined");
+      setScope(NodeScope.computeScope(share, exchangeValues("joined", nodeCount, share.count())));
       testbed.waitUntilReady();
     }
+  }
+
+  private void setScope(NodeScope scope) throws IOException {
+    loops.runOnLoop(hosts.get(0), () -> observer.setScope(scope));
   }
 
   private void loadRecords() throws IOException {
     LOGGER.info("Loading this share's part of {} records", workload.dataset().getRecordCount());
     long startMicros = testbed.getMicros();
     if (!testbed.installRecords(workload.dataset())) {
-      runOnAllLoops(index -> generators.get(index).loadRecords(computeTransferConcurrency()));
+      results.runPhase(
+          Phase.LOAD,
+          () ->
+              runOnAllLoops(
+                  index -> generators.get(index).loadRecords(computeTransferConcurrency())));
     }
     int loadMillis = (int) ((testbed.getMicros() - startMicros) / 1_000);
     results.getMeasurements().getHistogram("load").addLatency(loadMillis);
@@ -206,7 +222,7 @@ public final class BenchmarkRun {
       workload.dataset().describeInitialState().forEach(workload.recorder()::recordOperation);
     }
     waitForShares("loaded");
-    testbed.waitUntilReady();
+    results.runPhase(Phase.SPLIT, testbed::waitUntilReady);
     if (share.count() > 1) {
       waitForShares("ready");
     }
@@ -217,6 +233,11 @@ public final class BenchmarkRun {
     double outcomesPerSecond =
         profile.repair().agedRateFraction() * profile.load().bookingsPerSecond();
     if (outcomesPerSecond == 0) {
+      return;
+    }
+    if (observer.getScope().runHasNodes() && testbed.getNodes().getRunningNodes().isEmpty()) {
+      waitForShares("aged");
+      waitForShares("restarted");
       return;
     }
     LOGGER.info("Writing a retention period of outcomes into the stores");
@@ -246,7 +267,13 @@ public final class BenchmarkRun {
 
   private Interval scheduleInterval(OptionalLong requestedMicros) throws IOException {
     long warmUpMicros = settings.warmUpMillis() * 1_000;
-    long earliestMicros = testbed.getMicros() + warmUpMicros;
+    long readyMicros = testbed.getMicros();
+    if (share.count() > 1) {
+      // All shares compute the same time, so that their faults and timelines coincide.
+      readyMicros =
+          Collections.max(exchangeValues("warm", readyMicros, share.count())) + BARRIER_MICROS;
+    }
+    long earliestMicros = Math.max(readyMicros + warmUpMicros, testbed.getMicros());
     long startMicros = Math.max(earliestMicros, requestedMicros.orElse(earliestMicros));
     if (startMicros > requestedMicros.orElse(startMicros)) {
       LOGGER.warn(
@@ -289,7 +316,10 @@ public final class BenchmarkRun {
   }
 
   private boolean isComplete(List<StatusReply> statuses) {
-    return statuses.size() >= Math.max(1, testbed.getNodes().getRunningNodes().size());
+    return statuses.size()
+        >= (observer.getScope().observesAllOwners()
+            ? 1
+            : testbed.getNodes().getRunningNodes().size());
   }
 
   private static long sumLocks(List<StatusReply> statuses) {
@@ -338,10 +368,16 @@ public final class BenchmarkRun {
 
   private void waitForShares(String barrierName, int awaitedCount) throws IOException {
     if (share.count() > 1) {
-      LOGGER.info("Waiting for {} shares to be {}", awaitedCount, barrierName);
-      loops.runOnFirstLoop(
-          () -> observer.waitForShares(barrierName, share, awaitedCount, BARRIER_TIMEOUT));
+      exchangeValues(barrierName, 0, awaitedCount);
     }
+  }
+
+  /** Passes a barrier, and returns the {@code value} of each awaited share. */
+  private List<Long> exchangeValues(String barrierName, long value, int awaitedCount)
+      throws IOException {
+    LOGGER.info("Waiting for {} shares to be {}", awaitedCount, barrierName);
+    return loops.runOnFirstLoop(
+        () -> observer.waitForShares(barrierName, share, value, awaitedCount, BARRIER_TIMEOUT));
   }
 
   private void runOnAllLoops(IntFunction<CompletableFuture<Void>> phase) throws IOException {

@@ -36,6 +36,10 @@ final class ClientLoops {
     return testbed.waitForResult(CompletableFuture.supplyAsync(task, host::execute));
   }
 
+  <T> T computeOnFirstLoop(Supplier<T> task) throws IOException {
+    return computeOnLoop(hosts.get(0), task);
+  }
+
   static <T> CompletableFuture<T> startOnLoop(
       ClientHost host, Supplier<CompletableFuture<T>> phase) {
     return CompletableFuture.completedFuture(phase).thenComposeAsync(Supplier::get, host::execute);

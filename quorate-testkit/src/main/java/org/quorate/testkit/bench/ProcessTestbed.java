@@ -54,6 +54,8 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
       Executors.newSingleThreadExecutor(
           new ThreadFactoryBuilder().setNameFormat("bench-churn").setDaemon(true).build());
 
+  private final MachineSampler sampler = new MachineSampler(this::getMicros);
+
   /** Completes exceptionally when a client's task or a node's start has failed. */
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
@@ -178,6 +180,9 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
   @Override
   public void setPartition(PeerSample side) {
     partition = Optional.of(side);
+    if (cluster == null) {
+      return;
+    }
     changeCluster(
         target ->
             DurableFiles.replaceFile(
@@ -220,6 +225,11 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
       counts.put("node_cpu_millis", cluster.getCpuTime().toMillis());
     }
     return counts;
+  }
+
+  @Override
+  public List<MachineLog.Sample> sampleMachine() {
+    return sampler.takeSample();
   }
 
   @Override
@@ -267,6 +277,7 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
   public void close() throws IOException {
     loops.forEach(EventLoop::close);
     processExecutor.shutdownNow();
+    sampler.close();
     if (cluster != null) {
       try (LocalCluster closing = cluster) {
         closing.killAllNodes();

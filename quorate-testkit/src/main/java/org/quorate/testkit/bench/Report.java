@@ -252,7 +252,12 @@ public final class Report {
   private void addTimeTable(List<Operation.Booking> bookings) {
     ObjectNode table = root.putObject("time_table");
     if (!isInProgress) {
-      new BookingTimeReport(result.settings(), bookings).addFields(table, Set.of());
+      NodeWaitReport waits = new NodeWaitReport(result);
+      Set<String> slowNodes = waits.findSlowNodes();
+      new BookingTimeReport(result.settings(), bookings).addFields(table, slowNodes);
+      new MachineTimeReport(result.machines()).addFields(table);
+      waits.addWaits(table.putObject("node_waits"), startedCount);
+      slowNodes.forEach(table.putArray("slow_nodes")::add);
       DatagramReport.addDatagrams(table.putObject("datagrams_per_booking"), result, startedCount);
     }
   }

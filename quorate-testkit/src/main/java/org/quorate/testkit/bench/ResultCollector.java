@@ -21,6 +21,7 @@ import org.quorate.testkit.workload.ClientHost;
 import org.quorate.testkit.workload.ClusterObserver;
 import org.quorate.testkit.workload.Interval;
 import org.quorate.testkit.workload.Measurements;
+import org.quorate.testkit.workload.NodeActivity;
 import org.quorate.testkit.workload.Share;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,14 @@ final class ResultCollector {
   /** Any thread may add an error. Those beyond the capacity are only logged. */
   private final Queue<String> errors = new ArrayBlockingQueue<>(MAX_ERROR_COUNT);
 
+  private final List<MachineLog.PhaseTime> phases = new ArrayList<>();
+  private final boolean hasNodes;
+
+  /** Null outside the measurement. Only the observer's loop may access its content. */
+  private @Nullable NodeActivity activity;
+
+  private List<NodeActivity.NodeWaits> nodeWaits = List.of();
+  private List<MachineLog.Sample> machineSamples = List.of();
   private @Nullable ShareMonitor monitor;
   private List<Long> residentBytes = List.of();
   private List<NodeSummary> nodes = List.of();
@@ -65,6 +74,7 @@ final class ResultCollector {
     this.testbed = testbed;
     this.loops = loops;
     this.observer = observer;
+    hasNodes = !testbed.getNodes().getRunningNodes().isEmpty();
   }
 
   /** Returns the measurements of the thread that drives the run. */
@@ -78,7 +88,8 @@ final class ResultCollector {
   }
 
   /** Continues from the last result that the share saved. */
-  void restoreResult(ShareResult saved) {
+  void restoreResult(ShareResult saved) throws IOException {
+    setActivity(new NodeActivity(saved.logs().get(0).startMicros()));
     startMonitor(saved.logs().get(0));
     measurements.addAll(saved.measurements());
     // The new churn driver counts the nodes again.
@@ -94,7 +105,18 @@ final class ResultCollector {
 
   /** Records the nodes and their counters at the start of the measurement. */
   void recordInitialCounts() throws IOException {
-    measurements.addCount("nodes", addNodeCounts(measurements, -1).size());
+    addOwnCounts(measurements, -1);
+    setActivity(new NodeActivity(testbed.getMicros()));
+    measurements.addCount("nodes", loops.runOnFirstLoop(observer::fetchStatuses).size());
+  }
+
+  /** Runs {@code step}, and records its time as that of {@code phase}. */
+  void runPhase(MachineLog.Phase phase, Step step) throws IOException {
+    long startMicros = testbed.getMicros();
+    testbed.sampleMachine();
+    step.run();
+    phases.add(new MachineLog.PhaseTime(phase, startMicros, testbed.getMicros()));
+    machineSamples = testbed.sampleMachine();
   }
 
   void recordNodes(List<StatusReply> statuses) {
@@ -113,7 +135,8 @@ final class ResultCollector {
     }
     loops.waitUntil(interval.endMicros());
     residentBytes = testbed.readResidentBytes();
-    addNodeCounts(measurements, 1);
+    addLatestCounts(measurements);
+    setActivity(null);
     if (monitor != null) {
       monitor.recordSample(endSecond, collectMeasurements());
     }
@@ -158,7 +181,7 @@ final class ResultCollector {
   private void pollNodes(int second) throws IOException {
     ShareMonitor activeMonitor = requireNonNull(monitor);
     Measurements nodeCounts = new Measurements();
-    activeMonitor.recordConfigurations(addNodeCounts(nodeCounts, 1));
+    activeMonitor.recordConfigurations(addLatestCounts(nodeCounts));
     // Copying the clients' latencies delays them, so it happens only once a minute.
     if (second % 60 == 0 || !options.hasClients()) {
       Measurements totals = collectMeasurements();
@@ -192,6 +215,14 @@ final class ResultCollector {
         nodes,
         residentBytes,
         monitor == null ? List.of() : List.of(monitor.createLog()),
+        List.of(
+            new MachineLog(
+                share.index(),
+                hasNodes,
+                options.hasClients(),
+                List.copyOf(phases),
+                machineSamples,
+                nodeWaits)),
         allErrors);
   }
 
@@ -205,18 +236,34 @@ final class ResultCollector {
     return totals;
   }
 
-  /** Adds the counts with {@code sign} -1 at the start and 1 later, and returns the statuses. */
-  private List<StatusReply> addNodeCounts(Measurements target, int sign) throws IOException {
+  /** Adds the counts of this process with {@code sign} -1 at the start and 1 later. */
+  private void addOwnCounts(Measurements target, int sign) throws IOException {
     testbed.readResourceCounts().forEach((name, count) -> target.addCount(name, sign * count));
-    List<StatusReply> statuses = loops.runOnFirstLoop(observer::fetchStatuses);
     loops
-        .runOnFirstLoop(() -> CompletableFuture.completedFuture(observer.getTransportCounts()))
+        .computeOnFirstLoop(observer::getTransportCounts)
         .forEach((name, count) -> target.addCount("observer." + name, sign * count));
-    for (StatusReply status : statuses) {
-      status
-          .getCountersMap()
-          .forEach((name, count) -> target.addCount("node." + name, sign * count));
-    }
+  }
+
+  /** Adds the counts of this process and of its nodes until now, and returns their statuses. */
+  private List<StatusReply> addLatestCounts(Measurements target) throws IOException {
+    addOwnCounts(target, 1);
+    List<StatusReply> statuses = loops.runOnFirstLoop(observer::fetchStatuses);
+    NodeActivity current = requireNonNull(activity);
+    nodeWaits =
+        loops.computeOnFirstLoop(
+            () -> {
+              current.addTotals(target);
+              return current.listNodeWaits();
+            });
     return statuses;
+  }
+
+  private void setActivity(@Nullable NodeActivity next) throws IOException {
+    activity = next;
+    loops.runOnFirstLoop(
+        () -> {
+          observer.setActivity(next);
+          return CompletableFuture.completedFuture(true);
+        });
   }
 }

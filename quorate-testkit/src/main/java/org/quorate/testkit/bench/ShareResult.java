@@ -27,6 +27,7 @@ public record ShareResult(
     List<NodeSummary> nodes,
     List<Long> residentBytes,
     List<ShareLog> logs,
+    List<MachineLog> machines,
     List<String> errors) {
   static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -86,6 +87,7 @@ public record ShareResult(
         results.stream().flatMap(result -> result.nodes.stream()).toList(),
         results.stream().flatMap(result -> result.residentBytes.stream()).toList(),
         results.stream().flatMap(result -> result.logs.stream()).toList(),
+        results.stream().flatMap(result -> result.machines.stream()).toList(),
         results.stream().flatMap(result -> result.errors.stream()).toList());
   }
 

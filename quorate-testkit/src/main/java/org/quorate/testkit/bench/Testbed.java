@@ -60,6 +60,11 @@ public interface Testbed {
   /** Returns counts that only grow, such as CPU time, by name. */
   Map<String, Long> readResourceCounts();
 
+  /** Samples this machine's time now, and returns all samples so far; none if it is simulated. */
+  default List<MachineLog.Sample> sampleMachine() {
+    return List.of();
+  }
+
   /** Returns the resident set size of each node, if there is one. */
   List<Long> readResidentBytes();
 

@@ -1,6 +1,7 @@
 package org.quorate.testkit.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +13,9 @@ import java.util.stream.Stream;
 public final class TimeTable {
   /** Rarer message types appear only in the JSON. */
   private static final double MIN_DATAGRAM_COUNT = 0.05;
+
+  private static final int BUSIEST_MACHINE_COUNT = 3;
+  private static final String USAGE_TITLE = "Computing / kernel / disk / withheld / idle, %";
 
   private final JsonNode report;
   private final JsonNode table;
@@ -28,6 +32,7 @@ public final class TimeTable {
     writer.addHeading();
     writer.addPhases();
     writer.addCauses();
+    writer.addBusiestMachines();
     writer.addNodeWaits();
     writer.addDatagrams();
     return writer.text.toString();
@@ -77,7 +82,7 @@ public final class TimeTable {
         "Half",
         "90%",
         "99%, or last",
-        "Machines: computing / kernel / disk / withheld / idle, %",
+        USAGE_TITLE,
         "Why the last were last");
     if (table.has("booking_phases")) {
       addBookingPhase(
@@ -91,18 +96,47 @@ public final class TimeTable {
       addBookingPart("It waits for routes", "routes");
       addBookingPart("It waits for admission", "admission");
     }
-    for (JsonNode phase : table.path("setup_phases")) {
-      addRow(
-          phase.path("description").asText(),
-          "",
-          formatSeconds(phase.path("p50_ms"), 0),
-          formatSeconds(phase.path("p90_ms"), 0),
-          formatSeconds(phase.path("last_ms"), 0),
-          describeRoles(phase),
-          phase.has("last_machines")
-              ? "Shares %s: %s"
-                  .formatted(phase.path("last_shares"), formatUsage(phase.path("last_machines")))
-              : "");
+    for (MachineLog.Phase phase : MachineLog.Phase.values()) {
+      JsonNode row = table.path("setup_phases").path(phase.name().toLowerCase(Locale.ROOT));
+      if (row.isObject()) {
+        addSetupPhase(phase.getDescription(), row);
+      }
+    }
+  }
+
+  private void addSetupPhase(String label, JsonNode phase) {
+    addRow(
+        label,
+        "",
+        formatSeconds(phase.path("p50_ms"), 0),
+        formatSeconds(phase.path("p90_ms"), 0),
+        formatSeconds(phase.path("last_ms"), 0),
+        describeRoles(phase),
+        phase.has("last_machines")
+            ? "Shares %s began by %s, and were at %s"
+                .formatted(
+                    phase.path("last_shares"),
+                    formatSeconds(phase.path("last_start_ms"), 0),
+                    formatUsage(phase.path("last_machines")))
+            : "");
+  }
+
+  private void addBusiestMachines() {
+    JsonNode shares = table.at("/machines/shares");
+    if (shares.isEmpty()) {
+      return;
+    }
+    addHeader("Least idle machines", USAGE_TITLE, "Datagrams dropped by sockets");
+    for (boolean hasNodes : List.of(true, false)) {
+      Streams.stream(shares)
+          .filter(share -> share.path("has_nodes").asBoolean() == hasNodes)
+          .limit(BUSIEST_MACHINE_COUNT)
+          .forEach(
+              share ->
+                  addRow(
+                      "Share " + share.path("share") + (hasNodes ? ", nodes" : ", clients"),
+                      formatUsage(share),
+                      share.path("udp_drop_count").asText()));
     }
   }
 

@@ -45,6 +45,7 @@ final class BookingReport {
   void setClient(long id, ByteString publicKey, boolean isSlow) {
     clientId = id;
     clientKey = publicKey;
+    timer.setClientKey(publicKey);
     hasSlowLink = isSlow;
   }
 

@@ -22,6 +22,8 @@ final class BookingTimer implements PhaseObserver {
   /** Requests within this time are copies, which a client sends before any loss. */
   private static final long MAX_COPY_GAP_MICROS = 20_000;
 
+  private static final long MAX_HANDLING_MILLIS = 50;
+
   private record Request(ByteString peerKey, long id) {}
 
   private final Workload workload;
@@ -35,9 +37,10 @@ final class BookingTimer implements PhaseObserver {
 
   private final Map<Request, Long> retransmissionMicros = new HashMap<>();
 
-  /** The peers whose first reply can be that to a retransmission. */
+  /** The peers whose first reply came one round trip after a retransmission. */
   private final Set<Peer> lossyPeers = new HashSet<>();
 
+  private ByteString clientKey = ByteString.EMPTY;
   private Phase phase = Phase.ROUTE;
   private long phaseStartMicros;
   private @Nullable Integer readEndMillis;
@@ -69,6 +72,10 @@ final class BookingTimer implements PhaseObserver {
     attemptCount++;
   }
 
+  synchronized void setClientKey(ByteString publicKey) {
+    clientKey = publicKey;
+  }
+
   synchronized void countExecution() {
     executionCount++;
   }
@@ -93,9 +100,7 @@ final class BookingTimer implements PhaseObserver {
     Request request = new Request(sender.publicKey(), message.getRequestId());
     sendMicros.remove(request);
     Long repeatedMicros = retransmissionMicros.remove(request);
-    if (repeatedMicros != null
-        && workload.getElapsedMillis(repeatedMicros)
-            >= 2 * workload.profile().network().minDelayMs()) {
+    if (repeatedMicros != null && isRoundTrip(workload.getElapsedMillis(repeatedMicros), sender)) {
       lossyPeers.add(sender);
     }
     latestSender = sender;
@@ -138,6 +143,14 @@ final class BookingTimer implements PhaseObserver {
                 awaitedNodes.stream().anyMatch(lossyPeers::contains),
                 hasSlowLink,
                 awaitedNodes.stream().map(Peer::formatAddress).toList()));
+  }
+
+  /** A reply after another time answers the first request, or was held back by the node. */
+  private boolean isRoundTrip(int millis, Peer peer) {
+    long extraMillis =
+        millis - 2 * workload.links().computePairDelayMillis(clientKey, peer.publicKey());
+    return extraMillis >= 0
+        && extraMillis <= 2L * workload.profile().network().jitterMs() + MAX_HANDLING_MILLIS;
   }
 
   private int getMillis(Phase measured) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +23,7 @@ final class BulkLoader {
   /** Owners whose disks stall refuse at once, so the calls must be spread over time. */
   private static final long RETRY_DELAY_MILLIS = 500;
 
-  private static final int MAX_CALL_COUNT = 120;
+  private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(1);
 
   private final Dataset dataset;
   private final Client client;
@@ -41,7 +42,9 @@ final class BulkLoader {
         .thenCompose(
             unused ->
                 Futures.runConcurrently(
-                    batches, concurrency, batch -> createRecords(client, createRequest(batch))));
+                    batches,
+                    concurrency,
+                    batch -> createRecords(client, createRequest(batch), LOAD_TIMEOUT)));
   }
 
   /** Splits {@code indexes} into batches that each touch few shards. */
@@ -57,11 +60,16 @@ final class BulkLoader {
         .toList();
   }
 
-  /** Commits {@code request}, which expects its records to be absent, exactly once. */
-  static CompletableFuture<Void> createRecords(Client client, TransactionRequest request) {
+  /**
+   * Commits {@code request}, which expects its records to be absent, exactly once.
+   *
+   * @param timeout the total pause between calls, after which it fails
+   */
+  static CompletableFuture<Void> createRecords(
+      Client client, TransactionRequest request, Duration timeout) {
     CompletableFuture<Void> future = new CompletableFuture<>();
     TransactionId id = client.getCoordinator().createTransactionId();
-    commitRequest(client, id, request, MAX_CALL_COUNT, future);
+    commitRequest(client, id, request, (int) (timeout.toMillis() / RETRY_DELAY_MILLIS), future);
     return future;
   }
 
@@ -124,8 +132,7 @@ final class BulkLoader {
     if (remainingCallCount == 0) {
       String key = request.getWrites().keySet().iterator().next();
       future.completeExceptionally(
-          new IOException(
-              "could not create \"%s\" in %d calls: %s".formatted(key, MAX_CALL_COUNT, result)));
+          new IOException("could not create \"%s\"; the last result is %s".formatted(key, result)));
       return;
     }
     TransactionId nextId =

@@ -41,7 +41,6 @@ public final class ChurnDriver {
   private final ClusterObserver observer;
   private final Interval interval;
   private final Random random;
-  private final Share share;
 
   /** A spare owner covers a kill by another machine during the probe. */
   private final int spareOwnerCount;
@@ -69,7 +68,6 @@ public final class ChurnDriver {
     this.observer = observer;
     this.interval = interval;
     this.random = random;
-    this.share = share;
     originalIndexes = new TreeSet<>(nodes.getRunningNodes().keySet());
     survivingOriginalIndexes = new TreeSet<>(originalIndexes);
   }
@@ -106,15 +104,16 @@ public final class ChurnDriver {
       MassKill massKill = new MassKill(workload, nodes, observer, measurements, this::killNode);
       scheduleFault(massKillMicros, () -> massKill.killVictims(new Random(sharedSeed)));
     }
+    // A share without nodes follows the outages too, because they affect its clients.
     List<RepairProfile.Outage> outages = workload.profile().repair().outages();
-    for (int index = 0; index < outages.size() && nodeCount > 0; index++) {
+    for (int index = 0; index < outages.size() && observer.getScope().runHasNodes(); index++) {
       int startSeconds = outages.get(index).startSeconds();
       if (interval.containsTime(interval.getMicrosAt(startSeconds))) {
         OutageDriver driver =
             new OutageDriver(workload, scheduler, nodes, observer, measurements, index);
         scheduleFault(
             interval.getMicrosAt(startSeconds - OutageDriver.LEAD_SECONDS),
-            () -> driver.runOutage(interval, share));
+            () -> driver.runOutage(interval));
       }
     }
     measurements.addCount("original_nodes", nodeCount);
@@ -223,7 +222,7 @@ public final class ChurnDriver {
     nodes.killNode(index);
     measurements.addCount("faults.nodes_killed", 1);
     // The final statuses do not include this process.
-    status.getCountersMap().forEach((name, count) -> measurements.addCount("node." + name, count));
+    observer.recordStatus(status);
   }
 
   private CompletableFuture<Void> bringNodeBack(int index) {

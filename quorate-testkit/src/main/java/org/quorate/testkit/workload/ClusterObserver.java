@@ -1,10 +1,13 @@
 package org.quorate.testkit.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +17,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Peer;
@@ -41,6 +46,10 @@ public final class ClusterObserver {
   private final Supplier<Client> clientFactory;
   private final Client client;
   private final Counters closedClientCounts = new Counters();
+  private NodeScope scope;
+
+  /** Null outside the measurement. */
+  private @Nullable NodeActivity activity;
 
   /** Creates an observer of {@code nodes}. */
   public ClusterObserver(Workload workload, ClientHost host, NodeControl nodes, Random random) {
@@ -50,18 +59,41 @@ public final class ClusterObserver {
     clientFactory = () -> OutageDriver.createObserverClient(workload, -1, host, random);
     client = clientFactory.get();
     client.getCoordinator().exemptFromShedding();
+    scope = new NodeScope(!nodes.getRunningNodes().isEmpty(), /* isFirst= */ true);
   }
 
-  /** Returns the status of each running node, or of each owner if this run has no nodes. */
+  public NodeScope getScope() {
+    return scope;
+  }
+
+  /** Replaces the scope of a run's sole share. */
+  public void setScope(NodeScope shareScope) {
+    scope = shareScope;
+  }
+
+  /** Passes the statuses of the observed nodes to {@code target} from now on, unless it is null. */
+  public void setActivity(@Nullable NodeActivity target) {
+    activity = target;
+  }
+
+  /** Counts a status of an observed node that has just arrived. */
+  void recordStatus(StatusReply status) {
+    if (activity != null) {
+      activity.addStatus(status, workload.getMicros());
+    }
+  }
+
+  /** Returns the status of each node in this share's {@link NodeScope}. */
   public CompletableFuture<List<StatusReply>> fetchStatuses() {
     List<Peer> running = List.copyOf(nodes.getRunningNodes().values());
     CompletableFuture<List<Peer>> peers =
-        running.isEmpty()
+        scope.observesAllOwners()
             ? fetchRoutes().thenApply(ClusterObserver::listOwners)
             : CompletableFuture.completedFuture(running);
     List<StatusReply> statuses = new ArrayList<>();
+    Consumer<StatusReply> record = this::recordStatus;
     return peers
-        .thenCompose(targets -> client.probeNodes(targets, statuses::add))
+        .thenCompose(targets -> client.probeNodes(targets, record.andThen(statuses::add)))
         .thenApply(unused -> statuses);
   }
 
@@ -84,24 +116,25 @@ public final class ClusterObserver {
   }
 
   /**
-   * Writes a record that says that {@code share} has reached {@code barrierName}, and waits for the
-   * records of the first {@code awaitedCount} shares. A share that is not one of them only waits.
-   * Fails, naming the missing shares, after {@code timeout}.
+   * Writes {@code value} in a record that says that {@code share} has reached {@code barrierName},
+   * and returns the values of the first {@code awaitedCount} shares once all are written. A share
+   * that is not one of them only waits. Fails, naming the missing shares, after {@code timeout}.
    */
-  public CompletableFuture<Void> waitForShares(
-      String barrierName, Share share, int awaitedCount, Duration timeout) {
+  public CompletableFuture<List<Long>> waitForShares(
+      String barrierName, Share share, long value, int awaitedCount, Duration timeout) {
     String prefix = workload.dataset().getRunPrefix() + "barrier/" + barrierName + "/";
-    Set<String> missingKeys = new LinkedHashSet<>();
-    IntStream.range(0, awaitedCount).forEach(index -> missingKeys.add(prefix + index));
+    List<String> keys = IntStream.range(0, awaitedCount).mapToObj(index -> prefix + index).toList();
+    Set<String> missingKeys = new LinkedHashSet<>(keys);
+    Map<String, Long> values = new HashMap<>();
     String ownKey = prefix + share.index();
     TransactionRequest request =
-        TransactionRequest.newBuilder().expect(ownKey, 0).put(ownKey, "reached").build();
+        TransactionRequest.newBuilder().expect(ownKey, 0).put(ownKey, Long.toString(value)).build();
     return client
         .synchronizeClock()
         .thenCompose(
             unused ->
                 share.index() < awaitedCount
-                    ? BulkLoader.createRecords(client, request)
+                    ? BulkLoader.createRecords(client, request, timeout)
                     : CompletableFuture.completedFuture(null))
         .thenCompose(
             unused ->
@@ -109,8 +142,8 @@ public final class ClusterObserver {
                     scheduler,
                     POLL_INTERVAL_MILLIS,
                     timeout.toMillis(),
-                    () -> removePresentKeys(missingKeys)))
-        .thenAccept(
+                    () -> readPresentKeys(missingKeys, values)))
+        .thenApply(
             reached -> {
               if (!reached) {
                 throw new CompletionException(
@@ -118,6 +151,7 @@ public final class ClusterObserver {
                         "other shares did not write %s within %s s"
                             .formatted(missingKeys, timeout.toSeconds())));
               }
+              return keys.stream().map(key -> requireNonNull(values.get(key))).toList();
             });
   }
 
@@ -191,7 +225,8 @@ public final class ClusterObserver {
     return List.copyOf(owners.values());
   }
 
-  private CompletableFuture<Boolean> removePresentKeys(Set<String> keys) {
+  /** Moves the {@code keys} that have a record to {@code values}, and returns whether all had. */
+  private CompletableFuture<Boolean> readPresentKeys(Set<String> keys, Map<String, Long> values) {
     return client
         .readSnapshot(keys.stream().limit(Limits.MAX_RECORD_COUNT).toList())
         .thenApply(
@@ -202,6 +237,7 @@ public final class ClusterObserver {
                       (key, record) -> {
                         if (record.isPresent()) {
                           keys.remove(key);
+                          values.put(key, Dataset.decodeBalance(record));
                         }
                       });
               return keys.isEmpty();

@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.quorate.protocol.Peer;
@@ -23,7 +25,7 @@ import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.profile.Profile;
 import org.quorate.testkit.profile.RepairProfile;
 
-/** Applies one outage of a profile to this machine's nodes. No victim is spared. */
+/** Applies one outage of a profile to this machine's nodes and clients. No victim is spared. */
 final class OutageDriver {
   /** The routes are downloaded this long before the outage. */
   static final int LEAD_SECONDS = 15;
@@ -46,6 +48,10 @@ final class OutageDriver {
   private final PeerSample sample;
   private final List<Integer> victimIndexes = new ArrayList<>();
   private final Set<Peer> victims = new HashSet<>();
+
+  /** In a share without nodes: the victims of all machines that have not answered again. */
+  private final Set<InetSocketAddress> absentAddresses = new LinkedHashSet<>();
+
   private final List<StatusReply> ownerStatuses = new ArrayList<>();
   private List<ShardRoute> routes = List.of();
 
@@ -86,7 +92,7 @@ final class OutageDriver {
   }
 
   /** Completes once the victims answer again and this machine's shards have all their owners. */
-  CompletableFuture<?> runOutage(Interval measurement, Share share) {
+  CompletableFuture<?> runOutage(Interval measurement) {
     long startMicros = measurement.getMicrosAt(outage.startSeconds());
     Interval interval =
         new Interval(
@@ -105,8 +111,13 @@ final class OutageDriver {
         .thenCompose(
             unused -> {
               Map<InetSocketAddress, Peer> livePeers = findLivePeers();
-              selectVictims(share.index() == 0 ? outage.nodeCount() : 0, livePeers);
+              selectVictims(observer.getScope().isFirst() ? outage.nodeCount() : 0, livePeers);
               Predicate<ByteString> isVictim = createVictimFilter();
+              if (nodes.getRunningNodes().isEmpty()) {
+                livePeers.values().stream()
+                    .filter(peer -> isVictim.test(peer.publicKey()))
+                    .forEach(peer -> absentAddresses.add(peer.address()));
+              }
               OutageLog.Entry entry =
                   new OutageLog.Entry(
                       name,
@@ -132,9 +143,12 @@ final class OutageDriver {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The outage starts with the replies so far.
   private void probeOwners() {
-    List<Peer> peers = new ArrayList<>(nodes.getRunningNodes().values());
-    peers.addAll(ClusterObserver.listOwners(routes));
-    peers.forEach(peer -> observer.getClient().probeNodes(List.of(peer), ownerStatuses::add));
+    Consumer<StatusReply> collect = ownerStatuses::add;
+    for (Peer peer : nodes.getRunningNodes().values()) {
+      observer.getClient().probeNodes(List.of(peer), collect.andThen(observer::recordStatus));
+    }
+    ClusterObserver.listOwners(routes)
+        .forEach(peer -> observer.getClient().probeNodes(List.of(peer), collect));
   }
 
   /**
@@ -210,11 +224,25 @@ final class OutageDriver {
     if (outage.kind() == RepairProfile.Kind.PARTITION) {
       return Futures.waitMillis(scheduler, HEALING_MILLIS);
     }
+    if (!absentAddresses.isEmpty()) {
+      return Futures.pollUntil(
+          scheduler, HEALING_MILLIS, RETURN_TIMEOUT.toMillis(), this::probeAbsentVictims);
+    }
     return observer.pollStatuses(
         statuses ->
             nodes.getRunningNodes().keySet().containsAll(victimIndexes)
                 && statuses.size() >= nodes.getRunningNodes().size(),
         RETURN_TIMEOUT);
+  }
+
+  /** Returns whether all have answered. A replacement has another key at the same address. */
+  private CompletableFuture<Boolean> probeAbsentVictims() {
+    return observer
+        .getClient()
+        .probeNodes(
+            absentAddresses.stream().map(address -> new Peer(Peer.UNKNOWN_KEY, address)).toList(),
+            status -> absentAddresses.remove(Peer.decode(status.getNode().getPeer()).address()))
+        .thenApply(unused -> absentAddresses.isEmpty());
   }
 
   private void recordEnd(OutageLog.Entry entry, Interval measurement) {

@@ -19,7 +19,8 @@ public final class OutageLog {
    * An outage, whose victims keep running only if it is a partition.
    *
    * @param interval as planned
-   * @param endMicros when the victims on this machine answer again
+   * @param endMicros when the victims answer again: those on this machine, or all if it has no
+   *     nodes
    */
   record Entry(
       String name,

@@ -1,6 +1,7 @@
 package org.quorate.testkit.workload;
 
 import org.quorate.testkit.history.HistoryRecorder;
+import org.quorate.testkit.profile.LinkSampler;
 import org.quorate.testkit.profile.Profile;
 
 /** What every part of one run shares. */
@@ -8,6 +9,7 @@ public record Workload(
     Profile profile,
     Dataset dataset,
     HistoryRecorder recorder,
+    LinkSampler links,
     OutageLog outages,
     CommitTimes commitTimes) {
   /** The timeout of one booking or snapshot, which is the client's default. */
@@ -16,9 +18,15 @@ public record Workload(
   /** How often a step outside the measurement may time out before the run fails. */
   static final int MAX_ATTEMPT_COUNT = 5;
 
-  /** Creates a workload without commits. */
-  public Workload(Profile profile, Dataset dataset, HistoryRecorder recorder, OutageLog outages) {
-    this(profile, dataset, recorder, outages, new CommitTimes());
+  /** Creates a workload without outages or commits. All shares pass the same {@code seed}. */
+  public Workload(Profile profile, Dataset dataset, HistoryRecorder recorder, long seed) {
+    this(
+        profile,
+        dataset,
+        recorder,
+        new LinkSampler(profile.network(), seed),
+        new OutageLog(seed),
+        new CommitTimes());
   }
 
   /** Returns the time on the history's clock. */

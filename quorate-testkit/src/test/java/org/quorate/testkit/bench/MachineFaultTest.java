@@ -79,6 +79,7 @@ class MachineFaultTest {
             List.of(),
             List.of(),
             List.of(new ShareLog(0, 0, List.of(), samples, List.of())),
+            List.of(),
             List.of());
 
     JsonNode report =

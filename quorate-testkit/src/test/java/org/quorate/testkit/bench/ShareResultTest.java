@@ -75,7 +75,14 @@ class ShareResultTest {
             createLog(1, List.of(), 0));
     return Report.createReport(
         new ShareResult(
-            result.settings(), Share.ALL, measurements, List.of(), List.of(), logs, List.of()),
+            result.settings(),
+            Share.ALL,
+            measurements,
+            List.of(),
+            List.of(),
+            logs,
+            List.of(),
+            List.of()),
         null);
   }
 
@@ -102,6 +109,7 @@ class ShareResultTest {
         settings,
         new Share(shareIndex, 2),
         new Measurements(),
+        List.of(),
         List.of(),
         List.of(),
         List.of(),

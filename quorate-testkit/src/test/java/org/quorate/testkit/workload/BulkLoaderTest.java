@@ -21,8 +21,7 @@ class BulkLoaderTest {
     var settings = new BenchmarkSettings("standard", profile, false, 1, "a", 0, 1_000);
     var testbed = new SimulatedTestbed(settings, Invite.DEFAULT_GENESIS, false);
     var recorder = new HistoryRecorder(testbed::getMicros, operation -> {});
-    var workload =
-        new Workload(profile, new Dataset(profile, false, "a"), recorder, new OutageLog(1));
+    var workload = new Workload(profile, new Dataset(profile, false, "a"), recorder, /* seed= */ 1);
     var generator =
         new LoadGenerator(workload, testbed.getClientHosts().get(0), Share.ALL, new Random(1));
     testbed.waitUntilReady();

@@ -43,7 +43,7 @@ class SettlementObserverTest {
           profile,
           new Dataset(profile, false, "a"),
           new HistoryRecorder(testbed::getMicros, operations::add),
-          new OutageLog(1));
+          /* seed= */ 1);
 
   @Test
   void postponesDeadlineIfObservationStartsAfterEndOfCall() throws IOException {
