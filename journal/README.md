@@ -82,6 +82,7 @@ Each file records one design decision: the problem, every option with its number
 - [Background work](background-work.md)
 - [The baseline](baseline.md)
 - [Benchmark method](benchmark-method.md)
+- [`bench` produces the time table](time-table.md)
 - [The tail of a booking](booking-tail.md)
 - [The slowest 1%: orphans, old routes and slow links](slowest-percent.md)
 - [Start-up of the command](command-start-up.md)
