@@ -42,18 +42,21 @@ All of these were found by reading it against the rest of the code. TLC then pro
 - **The learner's epoch rule holds** across a handoff, a resumption and a restart with an empty disk. A restarted learner serves only in a later epoch (R7), in which it
   cannot renounce. If it has renounced and proposed, it merges a promise from the quorum of that ballot, and so does not count.
 - **A later version proves the write** within a quorum of one epoch whose owners have no blocking break register. A chosen break has that register at a
-  quorum, so the owners that lack it are too few. Predecessors, folds and imports all respect the read lock, which is argued and not modelled. A floor, a fork and a revived key do not.
+  quorum, so the owners that lack it are too few. Predecessors, folds and imports all respect the read lock, which is argued and not modelled. A floor, a fork, an adoption and a revived key do not.
 - **No `STAGED` that matters outlives the second watermark,** because the lock on its receipt holds that watermark back until the outcome (`WatermarkPassesStaged`).
   A slow recovery can then take a rival's version for the write, but Paxos rejects its proposal. A break register may not end earlier, even after `ABANDON` (`DeleteAfterAbandon`).
 - **Two attempts of one ID** have separate registers, and the receipt's lock orders them as before. A second delegate is the rival on the member's receipt.
   Treating that receipt like a record is also sound, but only if writing it keeps its break register (`VersionDeletesRegister`).
 - **A forged `STAGED` need not cost a break register.** A quorum with no granted lock, no register and no later version shows that the attempt never had its
   read lock. The mark of the grant has to survive merges (`MergeDropsGrant`).
-- **A fork and a paused counter** break the guarantees; see [the three traces](../model/README.md#limits-of-a-staged-commit). A fork looks like a resumption after a power cut,
+- **A fork and a paused counter** break the guarantees; see [the traces](../model/README.md#limits-of-a-staged-commit). A fork looks like a resumption after a power cut,
   where the recovery has to break the lock, so no rule can tell them apart.
 
 ## Wrong guesses
 
+- We took an adoption for a change of generation, which the revival's rules would cover, and left it out. It is a resumption of copies from different times, so a rival's version
+  in a later copy committed half of an abandoned attempt. An independent, model-run test of the code found that. The model has it now (`AdoptionTrustsLaterVersion`),
+  and also shows that an adoption can still commit an attempt that the original has abandoned.
 - A healthy key's later version seemed to prove the commit in every revival. It does only if the decision shard is healthy too. Its lost owners may have chosen
   `ABANDON` with no break (`LaterVersionAfterLostDecision`).
 - A member's receipt seemed able to pass the second watermark before its delegate's ID. Both IDs have the same time.

@@ -6,7 +6,7 @@ A staged commit ends one round trip after the reads, but only if every key is re
 to two ledgers of 8 KiB and credits a busy account. Owners skip the read locks of those keys, so they are voted in round 2.
 Two appends also rule out backups, so the booking needs at least two round trips after its reads.
 
-Neither of the two locks below has been built or measured. The rules are checked by [StagedVotes](../model/StagedVotes.tla) and
+The suffix and the credit lock below have been neither built nor measured. The rules are checked by [StagedVotes](../model/StagedVotes.tla) and
 [CreditLocks](../model/CreditLocks.tla), or argued where it says so.
 
 ## Result
@@ -78,6 +78,7 @@ A *credit lock* is a shared lock with a claim and no change. A credit has no gua
 | Outcome | It has no `base_version`, so the credit is always folded. An owner that has missed round 2 takes the amount from the claim; otherwise it would hold the very fold that it waits for. | |
 | Prepared | The lock has its change, or the stored record's **timestamp** is at least `t`; and no break register blocks it. | `LaterVersionProvesCommit` fails |
 | Break | As for a read lock, which also stops a late write. `BROKEN` carries the highest timestamp of the promised records, and means `ABANDON` only below `t`. | |
+| Adoption | A later timestamp is then no evidence, like a later version, and the key counts as lost. Argued. | |
 
 If the function changes the amount, or the lock has no quorum, the key is voted, and that vote replaces the lock.
 

@@ -2,9 +2,11 @@
 (* A staged attempt on two keys, and a revival of any of its three shards.    *)
 (* Each shard is one state. A revived shard returns to any of its earlier     *)
 (* states, which covers a survivor that lags and a quorum of restored stores. *)
+(* An adoption does so for all shards, and keeps their generation.            *)
 EXTENDS Integers, FiniteSets, TLC
 
 CONSTANTS Keys,
+          Adopts,         \* whether an adoption takes the place of the revival
           CountersPause,  \* whether a counter can use its proof after the revival
           Weakening       \* "None", or the name of the one rule to break
 
@@ -54,7 +56,7 @@ CountProof ==
   /\ UNCHANGED <<states, history, revived, result>>
 
 Revive ==
-  /\ revived' \in SUBSET Shards \ {{}}
+  /\ revived' \in IF Adopts THEN {Shards} ELSE SUBSET Shards \ {{}}
   /\ states' \in {next \in [Shards -> UNION {history[s] : s \in Shards}] :
                     \A s \in Shards : IF s \in revived' THEN next[s] \in history[s] ELSE next[s] = states[s]}
   /\ UNCHANGED <<history, hasProof, result>>
@@ -82,11 +84,27 @@ Recover ==
                THEN "abandon" ELSE "expire"
   /\ UNCHANGED <<states, history, hasProof, revived>>
 
+(* The shards open only if their copies half apply no commit; see AdoptionCheck.tla. *)
+PassesComparison ==
+  (states[Decision] = "commit" \/ \E k \in Keys : states[k] \in {"applied", "overwritten"}) => HasQuorums
+
+(* The ordinary recovery, in which KEPT may complete one owner's write. Only a later version counts as lost. *)
+RecoverAfterAdoption ==
+  LET isLost == (\E k \in Keys : states[k] \in {"overwritten", "rival"}) /\ Weakening # "AdoptionTrustsLaterVersion"
+  IN /\ PassesComparison
+     /\ result' = IF states[Decision] \in {"commit", "abandon"} THEN states[Decision]
+                  ELSE IF \E k \in Keys : states[k] = "applied" THEN "commit"
+                  ELSE IF states[Decision] = "empty" \/ \E k \in Keys : states[k] \in {"locked", "broken"}
+                  THEN "abandon"
+                  ELSE IF isLost THEN "expire" ELSE "commit"
+     /\ UNCHANGED <<states, history, hasProof, revived>>
+
 ApplyLateProof(k) == CountersPause /\ hasProof /\ k \notin revived /\ ChangeState(k, {"prepared"}, "applied")
 
 Next ==
   IF revived = {} THEN Revive \/ CountProof \/ ChangeDecision \/ \E k \in Keys : ChangeKey(k)
-  ELSE (result = "none" /\ Recover) \/ \E k \in Keys : ApplyLateProof(k)
+  ELSE \/ result = "none" /\ IF Adopts THEN RecoverAfterAdoption ELSE Recover
+       \/ \E k \in Keys : ApplyLateProof(k)
 
 ----
 
@@ -94,6 +112,8 @@ Next ==
 AbandonStays == result = "commit" => ~WasAbandoned
 
 NoLostUpdate == result = "commit" => \A k \in Keys : "rival" \notin history[k]
+
+CommitIsWhole == result = "commit" => \A k \in Keys : states[k] \notin {"broken", "rival"}
 
 (* The commit may have been reported. *)
 LostCommitIsExpired == result = "abandon" => ~WasCommitted
