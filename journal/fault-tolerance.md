@@ -40,6 +40,8 @@ Wrong guess: that the regular heartbeats would report the room in time. An idle 
 | An owner that clients cannot reach counted as running | It now counts like a full one |
 | A former owner deleted its rows at once | After a shrink to one owner it keeps them for `recover`, until the shard has grown |
 | `at_target` compared with the lowered target | It is false while running nodes allow more owners |
+| A pending `leave` during a shrink for an outage | The smaller shard could spare the node, and then never grew back. Found by a second model-run test. The leave now rests until the shard has its former size (`LeaveGuard`). Pinning the node as an owner would have needed that size in every heartbeat |
+| A `leave` while one zone has a temporary majority | Judged by the current owners, it lowered nothing. Found by the same test; it is now judged by what the running nodes allow |
 | A shrink for failed owners | Never lowers the number of spare owners: 6 of 7 and 5 of 5 both have two |
 | SIGTERM and `drain` | Shrink nothing. The stopped node then counts as failed |
 | An owner that has restarted and failed to copy counts as running | Kept. It is tried again after 20 s, and `fault_tolerance` does not count it |

@@ -285,6 +285,10 @@ final class NodeRetirement {
         }
       } else if (isPastDeadline()
           || stopwatch.elapsed(TimeUnit.MILLISECONDS) > DISCOVERY_TIME.toMillis()) {
+        if (LeaveCheck.isLastServer(status, machineId)) {
+          throw new IOException(
+              "the last node that is no volunteer cannot leave, because volunteers get no majority; nothing was changed");
+        }
         if (allowsLowerFaultTolerance) {
           errors.println(
               "Lowering the fault tolerance, because " + TextForms.escapeText(loss.get()));

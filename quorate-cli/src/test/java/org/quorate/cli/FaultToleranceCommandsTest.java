@@ -76,6 +76,34 @@ class FaultToleranceCommandsTest extends EmbeddedNetwork {
 
     assertThat(runCommand(ExitCodes.ERROR, "leave", getDirectoryOption(1)).errors())
         .contains("only volunteers can replace it");
+
+    runCommand(ExitCodes.SUCCESS, "leave", getDirectoryOption(1), "--allow-lower-fault-tolerance");
+    assertThat(
+            runCommand(
+                    ExitCodes.ERROR,
+                    "leave",
+                    getDirectoryOption(0),
+                    "--allow-lower-fault-tolerance")
+                .errors())
+        .contains("the last node that is no volunteer cannot leave");
+  }
+
+  @Test
+  void statusAndLeaveCountZoneThatIsNotEligibleYet() throws IOException {
+    startNetwork(3, /* eligibilityMillis= */ 15_000);
+    nodes.get(1).close();
+    nodes.set(
+        1,
+        QuorateNode.start(
+            configureNode(root.resolve("network/node-1"), 0).setZone("west").build()));
+    waitForTargetOwners(3);
+    addNode(invite, "north");
+
+    waitUntil(
+        () ->
+            runStatus().contains("one zone has its majority until the running nodes are eligible"));
+    assertThat(runCommand(ExitCodes.ERROR, "leave", getDirectoryOption(1)).errors())
+        .contains("nothing was changed");
   }
 
   private String runStatus(String... options) {

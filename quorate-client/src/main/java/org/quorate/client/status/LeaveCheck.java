@@ -36,7 +36,7 @@ public final class LeaveCheck {
                     || node.getMachineId() == machineId
                     || Iterables.any(
                         staying, owner -> owner.getMachineId() == node.getMachineId()));
-        Optional<String> loss = findShardLoss(shard, staying, substitutes);
+        Optional<String> loss = findShardLoss(status, machineId, shard, staying, substitutes);
         if (loss.isPresent()) {
           return loss;
         }
@@ -46,7 +46,11 @@ public final class LeaveCheck {
   }
 
   private static Optional<String> findShardLoss(
-      ShardStatus shard, List<NodeStatus> staying, List<NodeStatus> substitutes) {
+      NetworkStatus status,
+      long machineId,
+      ShardStatus shard,
+      List<NodeStatus> staying,
+      List<NodeStatus> substitutes) {
     int ownerCount = shard.route().owners().size();
     String prefix = Shards.formatPrefix(shard.route().getShard());
     String name = "shard " + (prefix.isEmpty() ? "(root)" : prefix);
@@ -59,8 +63,10 @@ public final class LeaveCheck {
       return Optional.of(
           "only volunteers can replace it, and they would get the majority of " + name);
     }
-    if (Iterables.any(shard.writableOwners(), owner -> countZone(shard, owner) > ownerCount / 2)) {
-      return Optional.empty();
+    if (!ShardMap.canSpreadOwners(shard.writableOwners(), owner -> true, ownerCount)) {
+      return needsMachineForZones(status, machineId, ownerCount)
+          ? Optional.of("without it, one zone would keep the majority of " + name)
+          : Optional.empty();
     }
     String zone = substitutes.get(0).getZone();
     substitutes.removeIf(
@@ -70,10 +76,23 @@ public final class LeaveCheck {
         : Optional.empty();
   }
 
-  private static long countZone(ShardStatus shard, NodeStatus node) {
-    return shard.writableOwners().stream()
-        .filter(owner -> owner.getZone().equals(node.getZone()))
-        .count();
+  /**
+   * Returns whether {@code machineId} is no volunteer, and all other machines that answered are.
+   */
+  public static boolean isLastServer(NetworkStatus status, long machineId) {
+    return Iterables.any(status.nodes(), NodeStatus::isVolunteer)
+        && Iterables.all(
+            Iterables.filter(status.nodes(), NodeStatus::isReachable),
+            node -> node.isVolunteer() != (node.getMachineId() == machineId));
+  }
+
+  private static boolean needsMachineForZones(
+      NetworkStatus status, long machineId, int ownerCount) {
+    Predicate<NodeStatus> isRunning =
+        node -> node.isOrBecomesEligible() || !node.getRoles().isEmpty();
+    return ShardMap.canSpreadOwners(status.nodes(), isRunning, ownerCount)
+        && !ShardMap.canSpreadOwners(
+            status.nodes(), isRunning.and(node -> node.getMachineId() != machineId), ownerCount);
   }
 
   /**

@@ -1,6 +1,8 @@
 package org.quorate.client.status;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -76,6 +78,10 @@ final class ShardMap {
     UnaskedOwners unasked = new UnaskedOwners(isUnasked, reachableNodes);
     Set<ByteString> unaskedKeys = new HashSet<>();
     int ownerCount = computeOwnerCount(nodes.values(), NodeStatus::isOrBecomesEligible);
+
+    boolean awaitsZone =
+        canSpreadOwners(nodes.values(), NodeStatus::isOrBecomesEligible, ownerCount)
+            && !canSpreadOwners(nodes.values(), NodeStatus::isEligible, ownerCount);
     List<ShardStatus> shards = new ArrayList<>();
     for (ShardRoute route : leafRoutes) {
       for (Peer owner : route.owners()) {
@@ -85,7 +91,7 @@ final class ShardMap {
           nodes.putIfAbsent(owner.publicKey(), new NodeStatus(owner, null));
         }
       }
-      shards.add(computeShardStatus(route, nodes, unasked, ownerCount));
+      shards.add(computeShardStatus(route, nodes, unasked, ownerCount, awaitsZone));
     }
     return new NetworkStatus(
         shards,
@@ -102,6 +108,22 @@ final class ShardMap {
     return (int) Longs.min(Shards.OWNER_COUNT, (machineCount - 1) | 1, maxCount);
   }
 
+  /**
+   * Returns whether the matching {@code nodes} can be {@code ownerCount} owners with no majority of
+   * a zone.
+   */
+  static boolean canSpreadOwners(
+      Collection<NodeStatus> nodes, Predicate<NodeStatus> filter, int ownerCount) {
+    SetMultimap<String, Long> machinesByZone = HashMultimap.create();
+    nodes.stream()
+        .filter(filter)
+        .forEach(node -> machinesByZone.put(node.getZone(), node.getMachineId()));
+    return machinesByZone.asMap().values().stream()
+            .mapToInt(machines -> Math.min(machines.size(), ownerCount / 2))
+            .sum()
+        >= ownerCount;
+  }
+
   private static long countMachines(Collection<NodeStatus> nodes, Predicate<NodeStatus> filter) {
     return nodes.stream().filter(filter).map(NodeStatus::getMachineId).distinct().count();
   }
@@ -110,7 +132,8 @@ final class ShardMap {
       ShardRoute route,
       Map<ByteString, NodeStatus> nodes,
       UnaskedOwners unasked,
-      int targetOwnerCount) {
+      int targetOwnerCount,
+      boolean awaitsZone) {
     List<StatusReply.Role> roles = new ArrayList<>();
     List<NodeStatus> writableOwners = new ArrayList<>();
     List<Peer> unknownOwners = new ArrayList<>();
@@ -143,6 +166,10 @@ final class ShardMap {
     } else if (waitReasons.isEmpty() && route.owners().size() < targetOwnerCount) {
       waitReasons.add(
           "it grows to " + targetOwnerCount + " owners once the running nodes are eligible");
+    } else if (waitReasons.isEmpty()
+        && awaitsZone
+        && !canSpreadOwners(writableOwners, owner -> true, route.owners().size())) {
+      waitReasons.add("one zone has its majority until the running nodes are eligible");
     }
     int joiningCount = 0;
     long recordCount = 0;

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.RouteListing;
@@ -82,6 +83,7 @@ public final class StatusCollector {
   private boolean hasRequestedLaterRoutes;
   private boolean isFinished;
   private boolean isSampling;
+  private boolean hasStarted;
 
   /** The request of the current round. */
   private StatusRequest request = StatusRequest.getDefaultInstance();
@@ -117,7 +119,30 @@ public final class StatusCollector {
     StatusCollector collector =
         new StatusCollector(session, scheduler, scope, timeoutMillis, callback);
     // An incomplete download shows in the result as unrouted shards.
-    session.fetchAllRoutes(timeoutMillis / 2, unused -> collector.startRound(additionalPeers));
+    session.fetchAllRoutes(timeoutMillis / 2, unused -> collector.startFirstRound(additionalPeers));
+    // In a large map, a few slow lookups would delay everything else.
+    scheduler.schedule(
+        timeoutMillis / 5,
+        () -> {
+          if (collector.shouldSample(new ShardMap(session.getRouteCache().getRoutes()))) {
+            collector.startFirstRound(additionalPeers);
+          }
+        });
+  }
+
+  private void startFirstRound(List<Peer> additionalPeers) {
+    if (!hasStarted) {
+      hasStarted = true;
+      startRound(additionalPeers);
+    }
+  }
+
+  private boolean shouldSample(ShardMap shardMap) {
+    return scope == Scope.HEALTH
+        && shardMap.getLeafRoutes().stream()
+                .filter(route -> RouteListing.isOfLargeMap(route.wire()))
+                .count()
+            >= MIN_LARGE_ROUTE_COUNT;
   }
 
   private void startRound(List<Peer> additionalPeers) {
@@ -126,12 +151,7 @@ public final class StatusCollector {
     }
     request = StatusRequest.getDefaultInstance();
     ShardMap shardMap = new ShardMap(session.getRouteCache().getRoutes());
-    isSampling =
-        scope == Scope.HEALTH
-            && shardMap.getLeafRoutes().stream()
-                    .filter(route -> RouteListing.isOfLargeMap(route.wire()))
-                    .count()
-                >= MIN_LARGE_ROUTE_COUNT;
+    isSampling = shouldSample(shardMap);
     if (isSampling) {
       enqueueSample(computeStatus(shardMap));
     } else {
@@ -159,6 +179,15 @@ public final class StatusCollector {
       } else if (shard.unknownOwnerCount() > 0 && !Iterables.any(owners, knownPeers::contains)) {
         // Only the first owner knows whether a move is due.
         enqueuePeer(owners.get(0));
+      }
+    }
+    // The owners next to a gap in the map are near it, and own its shards or have their routes.
+    for (long gap : status.unroutedShards()) {
+      for (long position : new long[] {Shards.getStart(gap ^ 1), Shards.getEnd(gap ^ 1) - 1}) {
+        ShardRoute adjacent = session.getRouteCache().findRoute(position);
+        if (adjacent != null) {
+          adjacent.owners().forEach(this::enqueuePeer);
+        }
       }
     }
   }

@@ -28,6 +28,7 @@ public final class Availability {
   private final Set<DrainMode> drainModes = EnumSet.noneOf(DrainMode.class);
   private long drainStartMillis;
   private boolean isUnreachable;
+  private boolean hasShrunkShard;
 
   /** Creates the state of a node that is willing. */
   public Availability(NodeStore store, Scheduler scheduler) {
@@ -57,6 +58,15 @@ public final class Availability {
   /** Asks to be replaced while only the peers that this node contacts can reach it. */
   public void setUnreachable(boolean value) {
     isUnreachable = value;
+  }
+
+  /** While {@code value}, a {@link DrainMode#LEAVE} has no effect. */
+  public void setLeavePostponed(boolean value) {
+    hasShrunkShard = value;
+  }
+
+  public boolean isLeavePostponed() {
+    return hasShrunkShard && drainModes.contains(DrainMode.LEAVE) && !isLeavingUnconditionally();
   }
 
   public boolean isUnreachable() {
@@ -112,7 +122,7 @@ public final class Availability {
     if (store.exceedsDiskLimit()) {
       cooldownEndMillis = nowMillis + DISK_LIMIT_COOLDOWN_MILLIS;
     }
-    return !drainModes.isEmpty()
+    return drainModes.size() > (isLeavePostponed() ? 1 : 0)
         || isUnreachable
         || isDiskFailing()
         || nowMillis < cooldownEndMillis;
@@ -126,7 +136,8 @@ public final class Availability {
 
   /** Returns whether this node retires once it holds no shard. */
   public boolean isLeaving() {
-    return isLeavingUnconditionally() || drainModes.contains(DrainMode.LEAVE);
+    return isLeavingUnconditionally()
+        || (drainModes.contains(DrainMode.LEAVE) && !isLeavePostponed());
   }
 
   /** Returns whether a configuration shrinks if no peer can replace this node (R4). */

@@ -66,6 +66,7 @@ public final class ShardManager {
   private final RevivalService revivals;
   private final AdoptionCheck adoptionCheck;
   private final RestoreNotices restoreNotices;
+  private final LeaveGuard leaveGuard;
   private final Map<RoleId, ActiveReplica> activeReplicas = new LinkedHashMap<>();
   private final List<Runnable> drainCallbacks = new ArrayList<>();
 
@@ -74,6 +75,7 @@ public final class ShardManager {
     this.context = context;
     restoreNotices = new RestoreNotices(context);
     resumer = new ReplicaResumer(context, restoreNotices);
+    leaveGuard = new LeaveGuard(context);
     prober = new EpochProber(context);
     conflicts = new ConflictReporter(context);
     detector = new FailureDetector(context);
@@ -162,6 +164,9 @@ public final class ShardManager {
   /** Asks to be replaced everywhere, and runs {@code onDrained} once this node has no replica. */
   public void drain(DrainMode mode, Runnable onDrained) {
     context.availability().requestDrain(mode);
+    if (mode == DrainMode.LEAVE) {
+      leaveGuard.startLeave();
+    }
     drainCallbacks.add(onDrained);
     context.directory().setDraining(true);
     heartbeats.announceReplicas();
@@ -177,6 +182,7 @@ public final class ShardManager {
         .describeReplicas(status);
     adoptionCheck.addWarning(status);
     restoreNotices.addWarning(status);
+    leaveGuard.addWarning(status);
     new DiskStatus(context).describeDisk(status);
     for (Configuration copy : collector.listFormerCopies()) {
       status.addFormerRoles(
@@ -252,6 +258,7 @@ public final class ShardManager {
   private void handleTick() {
     context.peer().schedule(FailureDetector.TICK_MILLIS, this::handleTick);
     context.availability().handleTick();
+    leaveGuard.handleTick();
     context.directory().setDraining(!context.availability().acceptsShards());
     context.directory().setSpareFraction(capacity.measureSpareFraction());
     heartbeats.handleTick();
@@ -263,6 +270,7 @@ public final class ShardManager {
     adoptionCheck.handleTick();
     driveHandoffs();
     if (!drainCallbacks.isEmpty()
+        && !context.availability().isLeavePostponed()
         && context.replicas().getReplicas().isEmpty()
         && (!context.availability().isLeaving()
             || (!copies.isStagedAsNewOwner() && collector.pollArchiving()))) {

@@ -31,6 +31,27 @@ class FaultToleranceScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void leavingOwnerOutlastsShrinkForOutage(int crashCount) {
+    startCluster(5);
+    List<SimulatedNode> crashed = List.of(nodeB, nodeC).subList(0, crashCount);
+    nodeA.startDrain(DrainMode.LEAVE);
+
+    crashed.forEach(SimulatedNode::crash);
+    runSeconds(150);
+    assertThat(getRoute().getOwnersCount()).isEqualTo(3);
+    for (SimulatedNode node : crashed) {
+      node.start();
+      runSeconds(60);
+    }
+    assertThat(cluster.getOwners(KEY)).hasSize(5);
+
+    cluster.addNode();
+    waitUntil(() -> !nodeA.isRunning());
+    assertThat(getRoute().getOwnersCount()).isEqualTo(5);
+  }
+
   @Test
   void leavingOwnerStaysUntilItsSubstituteHasOldOutcomes() {
     startCluster(7);

@@ -107,6 +107,18 @@ class ZoneScenarioTest extends Scenario {
   }
 
   @Test
+  void leaveMakesNoTemporaryMajorityPermanent() {
+    startZones("aab");
+    SimulatedNode leaving = listNodes("b").get(0);
+
+    leaving.startDrain(DrainMode.LEAVE);
+    addNodes("c");
+    runSeconds(60);
+
+    assertThat(leaving.isRunning()).isTrue();
+  }
+
+  @Test
   void fullServersKeepTheirCopiesBesideVolunteersWithRoom() {
     startZones("aaaBB");
 

@@ -153,7 +153,9 @@ final class OwnerSelection {
             + getMaxVolunteerCount(ownerCount));
   }
 
-  /** Keeps as many leaving owners as it takes to give no zone a new majority. */
+  /**
+   * Keeps as many leaving owners as it takes to give no zone a majority that they could prevent.
+   */
   private List<Candidate> repairOwners() {
     List<Candidate> kept = new ArrayList<>(liveOwners);
     List<Candidate> repaired = completeOwners(kept, owners.size());
@@ -162,12 +164,19 @@ final class OwnerSelection {
         ImmutableList.sortedCopyOf(
             Comparator.comparingInt(owner -> zones.count(owner.getZoneId())),
             filterPeers(owners, owner -> owner.health() == Health.LEAVING))) {
-      if (hasZoneMajority(repaired) && !hasZoneMajority(owners)) {
+      if (hasZoneMajority(repaired) && (!hasZoneMajority(owners) || needsOwnerForZones(leaving))) {
         kept.add(leaving);
         repaired = completeOwners(kept, owners.size());
       }
     }
     return repaired;
+  }
+
+  /** A zone may have the majority only for the moment, as after a restart in another zone. */
+  private boolean needsOwnerForZones(Candidate leaving) {
+    OwnerLimits limits = createLimits(owners.size());
+    return hasZoneMajority(limits.addPeers(ImmutableList.of(), live))
+        && !hasZoneMajority(limits.addPeers(ImmutableList.of(leaving), live));
   }
 
   private static boolean hasZoneMajority(List<Candidate> owners) {
