@@ -56,9 +56,11 @@ class TestQueue:
         self._slow_tests: set[Test] = set()
         build.output_directory.mkdir(exist_ok=True)
         with ExitStack() as resources:
-            self._directory = Path(
-                resources.enter_context(tempfile.TemporaryDirectory(dir=build.output_directory))
+            parent = resources.enter_context(
+                tempfile.TemporaryDirectory(dir=build.output_directory)
             )
+            # ArchUnit knows test classes by the path target/test-classes.
+            self._directory = Path(parent) / "target"
             build.compile_changes(self._directory)
             self._test_server = resources.enter_context(self._start_shared_server([]))
             # A mutant's classes are used for seconds, too briefly for the optimizing compiler.

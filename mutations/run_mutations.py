@@ -19,7 +19,7 @@ from test_server import ServerError, Test, TestResult
 
 MAX_FAILURE_LENGTH = 240
 # Tests that are not simulated have timeouts in real time, so few of them run at once.
-MAX_PROCESS_JOB_COUNT = 5
+MAX_PROCESS_JOB_COUNT = 6
 # JUnit's @Timeout and Future.get throw this, which a starved processor can cause too.
 TIMEOUT_TYPE = "java.util.concurrent.TimeoutException"
 

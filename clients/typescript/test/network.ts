@@ -1,11 +1,11 @@
 // A real cluster and gateway on loopback, started with the quorate command.
 
 import { type ChildProcess, spawn } from "node:child_process";
-import { randomInt, randomUUID } from "node:crypto";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { type ClientOptions, QuorateClient } from "../src/index.js";
@@ -21,10 +21,18 @@ export interface Service {
   readonly firstLine: Promise<string>;
 }
 
-/** Above the ports that the Java tests reserve, and below those that the kernel assigns. */
-let nextPort = randomInt(31_000, 32_000);
+const MAX_PORTS_PER_FILE = 20;
+const FILE_INDEX = readdirSync(new URL(".", import.meta.url))
+  .filter((name) => name.endsWith(".test.js"))
+  .indexOf(basename(process.argv[1] ?? ""));
 
-/** Returns a TCP port that no other test takes while it is unbound. Test files run serially. */
+/**
+ * Above the ports that the Java tests reserve, and below those that the kernel assigns. The files of
+ * one run have the same parent process, so each gets its own range.
+ */
+let nextPort = 31_000 + ((process.ppid + FILE_INDEX) % 50) * MAX_PORTS_PER_FILE;
+
+/** Returns a TCP port that no other test takes while it is unbound. */
 export function allocatePort(): number {
   return nextPort++;
 }
