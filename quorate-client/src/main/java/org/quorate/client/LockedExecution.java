@@ -15,6 +15,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.PhaseObserver;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 
@@ -22,7 +23,7 @@ import org.quorate.protocol.transaction.TransactionContext;
  * A call that keeps the read locks of a remote function between its requests. One thread at a time
  * uses the package-private methods.
  */
-final class LockedExecution implements TransactionBody {
+final class LockedExecution implements TransactionBody, PhaseObserver {
   private final ClientConnection connection;
   private final int callTag;
   private final long holdMillis;
@@ -96,6 +97,8 @@ final class LockedExecution implements TransactionBody {
                   boolean isOpen = !result.isDone() && gate.tryPass();
                   if (isOpen) {
                     request = body;
+                    // The attempt that holds the read locks began in an earlier request.
+                    countAttempt();
                     requireNonNull(context).limitTimeout(timeoutMillis);
                     execute(context);
                   }
@@ -124,6 +127,25 @@ final class LockedExecution implements TransactionBody {
           read.complete(Optional.of(records));
         },
         () -> {});
+  }
+
+  @Override
+  public PhaseObserver getPhaseObserver() {
+    return this;
+  }
+
+  @Override
+  public void enterPhase(Phase phase) {
+    if (request != null) {
+      request.getPhaseObserver().enterPhase(phase);
+    }
+  }
+
+  @Override
+  public void countAttempt() {
+    if (request != null) {
+      request.getPhaseObserver().countAttempt();
+    }
   }
 
   @Override

@@ -14,9 +14,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.api.Limits;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.RemoteFunctions;
 import org.quorate.node.QuorateNode;
+import org.quorate.transport.TransportCounters;
 
 /** The budget that locked reads share with listings is a tenth of the heap. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -68,6 +70,26 @@ class SnapshotBudgetTest {
               functions.lockRecords(
                   client, client.createPortableTransactionId(), 1, List.of("a"), 1_000))
           .containsOnlyKeys("a");
+    }
+  }
+
+  @Test
+  void downloadsNoValuesAboveTheLimitOfOneFunction(@TempDir Path directory) throws Exception {
+    try (QuorateNode node = TestGateway.startNode(directory);
+        QuorateClient client = QuorateClient.connect(node.getInvite())) {
+      List<String> keys = IntStream.range(0, 32).mapToObj(index -> "photo/" + index).toList();
+      for (String key : keys) {
+        client.runTransaction(transaction -> transaction.put(key, new byte[200_000]));
+      }
+      long initialBytes = node.getStatus().getCountersOrThrow(TransportCounters.BYTES_SENT);
+
+      assertThat(
+              new RemoteFunctions()
+                  .lockRecords(client, client.createPortableTransactionId(), 1, keys, 1_000))
+          .isNull();
+
+      assertThat(node.getStatus().getCountersOrThrow(TransportCounters.BYTES_SENT) - initialBytes)
+          .isLessThan(Limits.MAX_TRANSACTION_BYTES);
     }
   }
 

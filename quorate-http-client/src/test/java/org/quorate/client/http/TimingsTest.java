@@ -15,11 +15,14 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.RecordClient;
+import org.quorate.client.RemoteFunctions;
+import org.quorate.client.TimingRecorder;
 import org.quorate.client.TransactionTimings;
 
 /** Each injected delay is a lower bound of its own phase. */
@@ -79,6 +82,27 @@ class TimingsTest extends NetworkTest {
 
     assertThat(getTimings(result.get()).lockMillis()).isGreaterThanOrEqualTo(DELAY_MILLIS);
     assertThat(rival.get().isCommitted()).isTrue();
+  }
+
+  @Test
+  void commitUnderLocksOfRemoteFunctionReportsItsPhases() throws Exception {
+    QuorateClient client = network.addResource(QuorateClient.connect(network.invite));
+    TransactionId id = client.createPortableTransactionId();
+    RemoteFunctions functions = new RemoteFunctions();
+    assertThat(functions.lockRecords(client, id, /* callTag= */ 1, List.of(KEY), 5_000))
+        .isNotNull();
+    TransactionRequest request =
+        TransactionRequest.newBuilder().expect(KEY, 0).put(KEY, "1").build();
+    TimingRecorder recorder = new TimingRecorder();
+
+    TransactionResult result =
+        functions.commitExecution(client, id, /* callTag= */ 1, request, recorder).result();
+    // The recorder charges this delay to the last phase that it has learned of.
+    sleepForDelay();
+
+    assertThat(result.isCommitted()).isTrue();
+    assertThat(recorder.getTimings(id).commitMillis()).isGreaterThanOrEqualTo(DELAY_MILLIS);
+    assertThat(recorder.getTimings(id).attemptCount()).isPositive();
   }
 
   @Test

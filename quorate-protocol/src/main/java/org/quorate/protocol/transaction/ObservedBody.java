@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -67,6 +68,11 @@ final class ObservedBody implements TransactionBody {
   @Override
   public PhaseObserver getPhaseObserver() {
     return body.getPhaseObserver();
+  }
+
+  @Override
+  public boolean admitValue(ByteString key, int byteCount) {
+    return body.admitValue(key, byteCount);
   }
 
   @Override

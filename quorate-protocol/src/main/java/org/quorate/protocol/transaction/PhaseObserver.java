@@ -11,11 +11,18 @@ public interface PhaseObserver {
   }
 
   /** Ignores everything. */
-  PhaseObserver NONE = new PhaseObserver() {};
+  PhaseObserver NONE =
+      new PhaseObserver() {
+        @Override
+        public void enterPhase(Phase phase) {}
+
+        @Override
+        public void countAttempt() {}
+      };
 
   /** Reports that {@code phase} lasts from now until the next report. */
-  default void enterPhase(Phase phase) {}
+  void enterPhase(Phase phase);
 
   /** Reports an attempt, or a request that another process makes attempts for. */
-  default void countAttempt() {}
+  void countAttempt();
 }
