@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -167,6 +168,7 @@ class LostShardScenarioTest extends ShardedScenario {
    * Each unsettled break adds a register to the row, so later attempts lock their receipts first.
    */
   @Test
+  @Tag("slow")
   void servesRecordAfterMoreOrphansThanItMayList() {
     startShardedCluster(createSettings());
     List<SimulatedClient> clients = addClients(LockBreaks.MAX_UNSETTLED_COUNT + 1);

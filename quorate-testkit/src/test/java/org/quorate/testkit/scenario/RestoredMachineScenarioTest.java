@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -16,6 +17,7 @@ import org.quorate.testkit.simulation.SimulatedPeer;
 import org.quorate.testkit.simulation.disk.DiskImage;
 
 /** The founder returns to a snapshot from its time as the only node, and is cut off (R7). */
+@Tag("slow")
 class RestoredMachineScenarioTest extends ConflictScenario {
   private static final int KEY_COUNT = 32;
 

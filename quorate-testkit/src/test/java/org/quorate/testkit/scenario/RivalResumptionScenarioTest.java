@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +63,7 @@ class RivalResumptionScenarioTest extends ConflictScenario {
 
   @ParameterizedTest
   @CsvSource({"16, 0", "16, 1", "40, 1"})
+  @Tag("slow")
   void restoredFoundersReplaceNoShardOfSplitNetwork(int nodeCount, int forkJoinerCount) {
     growNetworkAndCommit(nodeCount);
     assertThat(getRoute().getShard()).isNotEqualTo(Shards.ROOT);
