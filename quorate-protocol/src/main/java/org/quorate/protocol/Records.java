@@ -151,6 +151,9 @@ public final class Records {
       next.setValue(replace.getValue());
     } else if (replace.getDelete()) {
       next.clearValue();
+    } else if (replace.hasSuffix()
+        && record.getValue().size() + replace.getSuffix().size() <= Limits.MAX_VALUE_BYTES) {
+      next.setValue(record.getValue().concat(replace.getSuffix()));
     }
     return next.build();
   }
@@ -218,6 +221,11 @@ public final class Records {
   /** Returns whether {@code change} determines the next version without the previous one. */
   public static boolean isSelfContained(Change change) {
     return change.getReplace().hasValue() || change.getReplace().getDelete();
+  }
+
+  /** Returns whether {@code change} is version-checked, and does more than raise the version. */
+  public static boolean writesValue(Change change) {
+    return isSelfContained(change) || change.getReplace().hasSuffix();
   }
 
   /**

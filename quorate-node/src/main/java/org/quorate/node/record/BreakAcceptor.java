@@ -166,8 +166,7 @@ final class BreakAcceptor {
   }
 
   private static boolean mayBeStaged(Change change) {
-    return Records.isSelfContained(change)
-        && change.getSerializedSize() <= Proposals.MAX_STAGED_BYTES;
+    return Records.writesValue(change) && change.getSerializedSize() <= Proposals.MAX_STAGED_BYTES;
   }
 
   private static void checkRequest(BreakRequest request) {

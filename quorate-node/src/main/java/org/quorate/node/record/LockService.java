@@ -112,7 +112,8 @@ final class LockService {
       Change change = entry.getChange();
       checkArgument(
           entry.getKey().size() <= Limits.MAX_KEY_BYTES
-              && LargeValues.getValue(change).size() <= Limits.MAX_VALUE_BYTES,
+              && LargeValues.getValue(change).size() <= Limits.MAX_VALUE_BYTES
+              && change.getReplace().getSuffix().size() <= LargeValues.MAX_INLINE_BYTES,
           "lock request exceeds a limit");
       // A grant may be far larger than its request.
       checkArgument(

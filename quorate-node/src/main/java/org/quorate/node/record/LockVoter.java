@@ -260,11 +260,10 @@ final class LockVoter {
         : Vote.Kind.ACKNOWLEDGED;
   }
 
-  /** A read lock would serialize the updates of a busy record, or copy a large value twice. */
+  /** A read lock would serialize the updates of a busy record. */
   private static boolean prefersSharedLock(LiveRow row) {
     return row.getLocks().size() >= Records.MAX_PREDECESSOR_COUNT
-        || Iterables.any(row.getLocks(), RecordLock::isShared)
-        || row.getRecord().getValue().size() > LargeValues.MAX_INLINE_BYTES;
+        || Iterables.any(row.getLocks(), RecordLock::isShared);
   }
 
   private Vote.Kind classifyReadLock(LiveRow row, LockRequest request, boolean hasOlderWaiter) {
@@ -312,7 +311,9 @@ final class LockVoter {
     RecordLock own = row.getLock(attemptId);
     boolean addsData =
         (own == null || !own.hasChange())
-            && (Records.isShared(change) || change.getReplace().hasValue());
+            && (Records.isShared(change)
+                || change.getReplace().hasValue()
+                || change.getReplace().hasSuffix());
     int addedBytes =
         LargeValues.getValue(change).size()
             + (row.getLocks().isEmpty() ? row.getRecord().getValue().size() : 0);

@@ -265,10 +265,13 @@ public final class LockTable {
           || change.getReplace().getExpectedVersion() >= route.getVersionFloor()) {
         continue;
       }
-      if (Records.isSelfContained(change)) {
+      boolean hasBase =
+          VersionFloors.raiseVersion(row.getRecord().getVersion(), route)
+              == VersionFloors.raiseVersion(change.getReplace().getExpectedVersion(), route);
+      if (Records.isSelfContained(change) || (change.getReplace().hasSuffix() && hasBase)) {
         writeLock(row, lock.replaceChange(VersionFloors.raiseChange(change, route)));
       } else {
-        // It would only raise the version of a value, which may be lost.
+        // It needs a value that may be lost.
         removeLock(row, lock.getAttemptId());
       }
     }
@@ -336,6 +339,7 @@ public final class LockTable {
     Change change = lock.getChange();
     return LOCK_OVERHEAD_BYTES
         + change.getReplace().getValue().size()
+        + change.getReplace().getSuffix().size()
         + change.getAppend().size()
         + KEY_HASH_HEAP_BYTES * lock.getUnorderedKeyHashes().size();
   }

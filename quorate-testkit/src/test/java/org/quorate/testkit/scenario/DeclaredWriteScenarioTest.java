@@ -68,7 +68,7 @@ class DeclaredWriteScenarioTest extends Scenario {
   }
 
   @Test
-  void appendsToLargeRecordUnderSharedLock() {
+  void votesOnLargeAppendToLargeRecord() {
     startCluster(3);
     String ledger = "x".repeat(2_000);
     writeRecords(Map.of(KEY, ledger));
@@ -77,10 +77,10 @@ class DeclaredWriteScenarioTest extends Scenario {
     List<Envelope> changes = watchMessages(CHANGE);
 
     assertCommitted(
-        startBooking(client, "item", TransactionRequest.newBuilder().append(KEY, "y").build()));
+        startBooking(client, "item", TransactionRequest.newBuilder().append(KEY, ledger).build()));
 
     assertThat(listModes(changes)).containsOnly(LockRequest.Mode.VOTE);
-    verifyRecord(3, ledger + "y");
+    verifyRecord(3, ledger + ledger);
   }
 
   /** Two owners queue the read lock behind a writer, and the third skips it for an orphan. */

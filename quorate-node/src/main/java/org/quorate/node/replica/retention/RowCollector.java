@@ -229,7 +229,8 @@ public final class RowCollector {
         }
         for (RecordLock lock : row.getLocks()) {
           Change change = lock.getChange();
-          if (Records.isShared(change) || Records.isSelfContained(change)) {
+          if (Records.isShared(change)
+              || (Records.writesValue(change) && lock.canApplyTo(record))) {
             writes.add(Records.applyLock(record, lock, lock.getCommitTimestamp()));
           }
         }

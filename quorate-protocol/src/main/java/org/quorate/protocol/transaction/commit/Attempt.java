@@ -97,6 +97,8 @@ public final class Attempt implements RegisterCall.Listener {
 
   private final Map<ByteString, LockedRecord> lockedRecords = new LinkedHashMap<>();
 
+  private final OmittedValues omittedValues = new OmittedValues();
+
   /** The configurations whose grants the attempt relies on. */
   private final Set<QuorumOrigin> origins = new LinkedHashSet<>();
 
@@ -265,7 +267,15 @@ public final class Attempt implements RegisterCall.Listener {
       staged.setReceiptOrigin(receipt.origin());
     }
     records.values().forEach(locked -> requests.raiseMinTimestamp(locked.minTimestamp()));
-    Map<ByteString, LockedRecord> added = Maps.filterKeys(records, key -> !key.equals(receiptKey));
+    Map<ByteString, LockedRecord> added = new LinkedHashMap<>();
+    records.forEach(
+        (key, locked) -> {
+          if (read.isSkippable(key) && locked.lacksValue()) {
+            omittedValues.addRecord(key, locked);
+          } else if (!key.equals(receiptKey)) {
+            added.put(key, locked);
+          }
+        });
     lockedRecords.putAll(added);
     validator.addRecords(
         round, Maps.filterKeys(added, key -> !Keys.isReceiptKey(key)), read.knownRecords());
@@ -339,8 +349,13 @@ public final class Attempt implements RegisterCall.Listener {
     endRound(AttemptState.WRITING);
     Change change = RequestPlanner.createReceiptChange(receipt);
     KeyChange receiptChange = KeyChange.newBuilder().setKey(receiptKey).setChange(change).build();
-    WriteSet writeSet =
-        new WriteSet(receiptChange, changes, references, valueHashes, lockedRecords);
+    Map<ByteString, LockedRecord> locked = new LinkedHashMap<>(lockedRecords);
+    Map<ByteString, Change> converted =
+        omittedValues.convertAppends(changes, references.keySet(), locked);
+    if (locked.size() > lockedRecords.size()) {
+      context.countEvent("attempts_with_suffix");
+    }
+    WriteSet writeSet = new WriteSet(receiptChange, converted, references, valueHashes, locked);
     boolean isReadLocked = hasReceiptLock && writeSet.getVotedKeys().isEmpty();
     LockRequest.Builder request =
         requests.createLockRequest(isReadLocked ? 0 : requests.computeVoteTimestamp());

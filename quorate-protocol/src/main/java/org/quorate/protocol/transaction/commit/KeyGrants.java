@@ -29,7 +29,9 @@ final class KeyGrants {
   private final Map<Long, RecordLock> predecessorsByAttempt = new LinkedHashMap<>(2);
 
   private Record newest;
-  private boolean newestLacksValue;
+
+  /** The size of the value that {@link #newest} lacks, or 0. */
+  private int omittedValueBytes;
 
   /** The configuration of the grants so far. */
   private ConfigurationId configuration = ConfigurationId.NONE;
@@ -44,11 +46,11 @@ final class KeyGrants {
    * ignored, because it may be from a fork.
    */
   void addValue(Record record) {
-    if (newestLacksValue
+    if (lacksValue()
         && record.getVersion() == newest.getVersion()
         && record.getTimestamp() == newest.getTimestamp()) {
       newest = record.toBuilder().setKey(newest.getKey()).build();
-      newestLacksValue = false;
+      omittedValueBytes = 0;
     }
   }
 
@@ -63,9 +65,9 @@ final class KeyGrants {
     }
     if (isNewConfiguration
         || record.getVersion() > newest.getVersion()
-        || (record.getVersion() == newest.getVersion() && newestLacksValue)) {
+        || (record.getVersion() == newest.getVersion() && lacksValue())) {
       newest = record.toBuilder().setKey(newest.getKey()).build();
-      newestLacksValue = grant.getOmittedValueBytes() > 0;
+      omittedValueBytes = grant.getOmittedValueBytes();
     }
     for (Vote.Predecessor predecessor : grant.getPredecessorsList()) {
       RecordLock reported = RecordLock.decode(predecessor.getLock());
@@ -84,7 +86,7 @@ final class KeyGrants {
   }
 
   boolean lacksValue() {
-    return newestLacksValue;
+    return omittedValueBytes > 0;
   }
 
   /** Returns whether {@link #findRecord} may need the value, to apply an update to it. */
@@ -113,7 +115,7 @@ final class KeyGrants {
       return null;
     }
     Record record = newest;
-    boolean lacksValue = newestLacksValue;
+    boolean lacksValue = lacksValue();
     boolean isFolded = false;
     for (RecordLock commit : listUnappliedCommits()) {
       Change change = commit.getChange();
@@ -130,7 +132,7 @@ final class KeyGrants {
     }
     return new LockedRecord(
         record,
-        lacksValue,
+        lacksValue ? omittedValueBytes : 0,
         isFolded,
         minTimestamp,
         tally.countReplies(Vote::getExceedsDiskLimit) > 0,

@@ -6,7 +6,7 @@ import org.quorate.protocol.wire.Record;
 /**
  * The state of a read-locked key after all of its predecessors.
  *
- * @param lacksValue whether {@code record} omits a large value that nobody has asked for
+ * @param omittedValueBytes the size of a large value that nobody has asked for, or 0
  * @param isFolded whether the coordinator has applied guarded updates itself, so that no owner may
  *     have this version
  * @param minTimestamp the lowest commit timestamp that the version and the grants permit
@@ -16,9 +16,13 @@ import org.quorate.protocol.wire.Record;
  */
 record LockedRecord(
     Record record,
-    boolean lacksValue,
+    int omittedValueBytes,
     boolean isFolded,
     long minTimestamp,
     boolean exceedsDiskLimit,
     boolean refusesStagedCommit,
-    QuorumOrigin origin) {}
+    QuorumOrigin origin) {
+  boolean lacksValue() {
+    return omittedValueBytes > 0;
+  }
+}

@@ -11,7 +11,8 @@ import org.quorate.protocol.wire.Record;
  * What one locking read needs.
  *
  * @param valueKeys the keys whose values are needed even if they are large
- * @param declaredKeys further keys, which are locked with their values unless an owner skips them
+ * @param declaredKeys further keys, which are locked unless an owner skips them; see {@link
+ *     OmittedValues}
  * @param knownRecords the versions that the call has read before, which need no download. A round
  *     that abandons its attempt after a long wait adds those that it has downloaded
  * @param isForFunction whether the function sees the records, which must then form a snapshot
@@ -39,6 +40,6 @@ public record ReadPlan(
   }
 
   boolean needsValue(ByteString key) {
-    return valueKeys.contains(key) || isSkippable(key);
+    return valueKeys.contains(key);
   }
 }

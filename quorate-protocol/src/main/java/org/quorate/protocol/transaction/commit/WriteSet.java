@@ -138,7 +138,7 @@ public final class WriteSet {
     return Maps.filterValues(entries, entry -> entry.getMode() == LockRequest.Mode.VOTE).keySet();
   }
 
-  /** Returns whether the owners of {@code key} answer at once, with no wait and no download. */
+  /** Returns whether the owners of {@code key} answer at once, with no wait for a rival. */
   boolean isInline(ByteString key) {
     return inlineKeys.contains(key);
   }
@@ -182,7 +182,7 @@ public final class WriteSet {
     return proposal.toBuilder().setDecision(Records.createCommit(commitTimestamp, receipt));
   }
 
-  /** Returns the small changes of read-locked keys, which any owner can apply to any version. */
+  /** Returns the small changes of read-locked keys. Only a suffix needs the previous version. */
   private static Map<ByteString, Change> selectInlineChanges(
       Map<ByteString, Change> changes,
       Map<ByteString, ValueReference> references,
@@ -192,7 +192,7 @@ public final class WriteSet {
     for (Map.Entry<ByteString, LockedRecord> locked : lockedRecords.entrySet()) {
       ByteString key = locked.getKey();
       Change change = addUnchangedValue(requireNonNull(changes.get(key)), locked.getValue());
-      if (Records.isSelfContained(change)
+      if (Records.writesValue(change)
           && !references.containsKey(key)
           && !locked.getValue().exceedsDiskLimit()) {
         inline.put(key, change);

@@ -407,7 +407,8 @@ public final class SnapshotRead {
         return reply.setLatestTimestamp(decision.getCommitTimestamp()).build();
       }
       if (decision.getCommitTimestamp() > held.getRecord().getTimestamp()) {
-        if (!lock.hasChange() || !isKnownToOwner(held, decision.getCommitTimestamp())) {
+        if (!lock.canApplyTo(held.getRecord())
+            || !isKnownToOwner(held, decision.getCommitTimestamp())) {
           return null;
         }
         if (lock.isShared()) {

@@ -187,10 +187,13 @@ final class TransactionGenerator {
   private Write drawWrite(String key, boolean checked, int maxValueBytes) {
     boolean isCounter = key.startsWith(COUNTER_PREFIX);
     if (!key.startsWith(ITEM_PREFIX) && (!checked || choices.drawChance(0.6))) {
+      // Ledgers thus pass the size above which a grant omits the value.
+      boolean isLarge =
+          plan.reachesLimits()
+              || (maxValueBytes > LargeValues.MAX_INLINE_BYTES && valueCount % 4 == 0);
       return isCounter
           ? drawAdd()
-          : new Write.Append(
-              createUniqueValue(plan.reachesLimits() ? LargeValues.MAX_INLINE_BYTES : 0));
+          : new Write.Append(createUniqueValue(isLarge ? LargeValues.MAX_INLINE_BYTES : 0));
     }
     long minVersion =
         plan.skipsVersions() && choices.drawChance(0.05) ? choices.drawInteger(1, 200) : 0;

@@ -51,6 +51,7 @@ class RandomRunTest {
             "function_validations_failed",
             "result_validations_passed",
             "result_validations_failed",
+            "attempts_with_suffix",
             "relayed_commits",
             "staged_renunciations",
             "staged_writes_kept",
