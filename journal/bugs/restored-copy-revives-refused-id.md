@@ -25,5 +25,9 @@ Or these are backups of every owner from that instant, and the running network t
 By the documents of 0.3.0, a record shard whose acknowledgements are lost leads to the second.
 `#expiresIdThatWasRenouncedAfterBackupOfAllAcceptsAndWrites` injects that `ABANDON`, and is expected to fail.
 
+**Adoption of a staged commit.** A revival expires such an ID, but an adoption commits it as a whole if the copies have `STAGED` and its writes. An adoption is also how
+a stopped network moves, and it prints no list, so expiring there would silently lose the commits that were reported just before the stop.
+`StagedRevivalScenarioTest#adoptionCommitsNoIdThatWasRenouncedAfterBackup` is expected to fail. TLC found this case.
+
 **Tests.** `RevivedAcceptScenarioTest#expiresAbortedIdBesideStoresFromEarlierBackup`, `#expiresIdThatBreakHasAbortedAfterBackupOfAllAccepts`,
 `#keepsUnannouncedCommitAcrossMoveOfAllStores` and `#keepsCarriedCommitWhoseWriteIsInAllMovedStores`.

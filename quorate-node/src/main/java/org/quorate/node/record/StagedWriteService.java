@@ -95,6 +95,9 @@ final class StagedWriteService {
     } else if (((hasVersion && !reply.getFollowsAdoption()) || (lock != null && lock.hasChange()))
         && !LockBreaks.blocksVotes(register)) {
       reply.setState(State.PREPARED);
+    } else if (hasVersion && Keys.isReceiptKey(row.getKey())) {
+      // After an adoption, a record would get a ballot, but a receipt has no break register.
+      reply.setState(State.LOST);
     }
     reply
         .setPromisedBallot(register.getPromisedBallot())

@@ -1,5 +1,13 @@
 package org.quorate.testkit.scenario;
 
+import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.transaction.commit.RequestPlanner;
+import org.quorate.protocol.wire.StagedWriteRequest;
+import org.quorate.protocol.wire.Receipt;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.StagedWriteReply;
+import org.quorate.protocol.wire.StagedCommit;
+import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.CHANGE;
@@ -165,17 +173,7 @@ final class StagedRevivalScenarioTest extends ShardedScenario {
   /** Every store has STAGED and the write, exactly as after a reported commit. */
   @Test
   void expiresIdThatWasRenouncedAfterBackupOfAllStores() {
-    startCluster(3, createSettings().withoutInvariantChecks());
-    SimulatedClient client = addClient();
-    client.setTimeout(Duration.ofSeconds(3));
-    dropMessages(Messages.matchVote(Vote.Kind.ACKNOWLEDGED).or(VOTE_COPY));
-    dropMessages(StagedMessages.WRITE_CHECK);
-    Call call = startCommit(client, createBlindPut("7"));
-    awaitMessage(STAGED_ACCEPT);
-    cluster.runFor(Duration.ofMillis(100));
-    List<DiskImage> disks = cluster.getNodes().stream().map(SimulatedNode::captureDisk).toList();
-    assertRefused(call, RefusalReason.UNAVAILABLE);
-    Streams.forEachPair(cluster.getNodes().stream(), disks.stream(), SimulatedNode::restoreFiles);
+    Call call = restoreBackupFromBeforeRenunciation();
     startAllNodes();
 
     recoverShards();
@@ -211,6 +209,73 @@ final class StagedRevivalScenarioTest extends ShardedScenario {
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
     assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "7");
+  }
+
+  /** The copies are those of a reported commit in a clean move, which has to stay. */
+  @Test
+  @ExpectedToFail(value = "restored-copy-revives-refused-id", withExceptions = KnownBugError.class)
+  void adoptionCommitsNoIdThatWasRenouncedAfterBackup() {
+    Call call = restoreBackupFromBeforeRenunciation();
+    cluster.getNodes().forEach(SimulatedNode::adoptStore);
+
+    startAllNodes();
+
+    KnownBugError.throwIf(resolveOutcome(call.id()) == Outcome.COMMITTED);
+  }
+
+  /** No ballot could settle a member's receipt, which has no break register. */
+  @Test
+  void adoptedReceiptOfAnotherWriterIsLost() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    Call other = startCommit(createBlindPut("7"));
+    assertCommitted(other);
+    runSeconds(1);
+    QuorumOrigin origin = getOrigin();
+    cluster.getNodes().forEach(node -> node.restoreFiles(node.captureDisk()));
+    cluster.getNodes().forEach(SimulatedNode::adoptStore);
+    startAllNodes();
+    assertThat(resolveOutcome(other.id())).isEqualTo(Outcome.COMMITTED);
+    cluster.waitUntilSettled();
+    SimulatedClient client = addClient();
+    StagedWriteRequest.Builder request =
+        StagedWriteRequest.newBuilder()
+            .setTransactionId(ByteString.copyFrom(client.createTransactionId().toByteArray()))
+            .setAttemptId(1)
+            .setEpoch(getOrigin().getEpoch())
+            .setReceiptChange(RequestPlanner.createReceiptChange(Receipt.newBuilder()))
+            .setWrite(
+                StagedCommit.Write.newBuilder()
+                    .setKey(getReceiptKey(other.id()))
+                    .setVersion(1)
+                    .setLockOrigin(origin));
+
+    client
+        .getSession()
+        .getContext()
+        .send(nodeA.getHost().getPeer(), Message.newBuilder().setStagedWriteRequest(request));
+
+    Envelope reply = awaitMessage(matchKind(Message.BodyCase.STAGED_WRITE_REPLY));
+    assertThat(reply.message().getStagedWriteReply().getState())
+        .isEqualTo(StagedWriteReply.State.LOST);
+  }
+
+  private QuorumOrigin getOrigin() {
+    return ShardRoute.decode(getRoute()).getId().toOrigin();
+  }
+
+  private Call restoreBackupFromBeforeRenunciation() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    client.setTimeout(Duration.ofSeconds(3));
+    dropMessages(Messages.matchVote(Vote.Kind.ACKNOWLEDGED).or(VOTE_COPY));
+    dropMessages(StagedMessages.WRITE_CHECK);
+    Call call = startCommit(client, createBlindPut("7"));
+    awaitMessage(STAGED_ACCEPT);
+    cluster.runFor(Duration.ofMillis(100));
+    List<DiskImage> disks = cluster.getNodes().stream().map(SimulatedNode::captureDisk).toList();
+    assertRefused(call, RefusalReason.UNAVAILABLE);
+    Streams.forEachPair(cluster.getNodes().stream(), disks.stream(), SimulatedNode::restoreFiles);
+    return call;
   }
 
   private Call commitWithoutAnnouncement() {
