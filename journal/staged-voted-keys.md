@@ -53,10 +53,20 @@ A ledger belongs to one member, so it rarely has rivals. Its lock is skipped onl
 4. A `commit` with expected versions takes these locks in the round that locks its receipt, and the coordinator compares the versions.
 5. An owner accepts `KEPT` only once it has stored the write, with its whole value, or has a later version. The next ballot then finds
    the write at any owner from which it adopts `KEPT`.
-6. `LockTable.raiseVersions` drops a write that is not self-contained, because it would only raise a version. It has to keep a suffix.
+6. `LockTable.raiseVersions` drops a write that is not self-contained, because it would only raise a version. It keeps a suffix whose base has survived.
 
 This is an exclusive write, so [StagedWrite](../model/StagedWrite.tla) covers its recovery, and it needs no `AppendOrder`, floor or fold.
 Rules 2, 3 and 6 are not modelled. The price is that two appends to one ledger wait for each other, like two bookings of one slot.
+
+| `simulate --scale 0.05`, seed 1; p50 / p99 in ms | fff348e9 | Staged commit | With suffixes |
+|---|---|---|---|
+| `lending-ledgers` without the fee | | 1,470 / 2,792 | 1,108 / 1,719 |
+| With the fee, and no coordinator vanishes | | 1,732 / 3,986 | 1,439 / 3,852 |
+| `lending-ledgers` | 2,418 / 8,925 | 2,470 / 10,056 | 3,190 / 13,776 |
+
+The last row measures the readers of a busy record. The benchmark times the release of a vanished booking's locks with a snapshot of its keys, so each account is read
+about every 1.5 s, and 12 lock requests a booking wait behind those readers' barriers. Suffixes make that row worse, because a booking holds its ledgers exclusively while it waits.
+They are kept for the first two rows. The fee needs credit locks, and readers that stop no writer.
 
 We also considered a shared lock for appends in round 1. The order of appends is visible, and the commit timestamp is known only
 after the reads. An append that arrives in between may then commit earlier, and round 2 would have to wait for it. That is a refusal again.
