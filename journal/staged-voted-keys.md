@@ -6,7 +6,7 @@ A staged commit ends one round trip after the reads, but only if every key is re
 to two ledgers of 8 KiB and credits a busy account. Owners skip the read locks of those keys, so they are voted in round 2.
 Two appends also rule out backups, so the booking needs at least two round trips after its reads.
 
-The suffix and the credit lock below have been neither built nor measured. The rules are checked by [StagedVotes](../model/StagedVotes.tla) and
+The suffix below is built, and the credit lock is not. The rules are checked by [StagedVotes](../model/StagedVotes.tla) and
 [CreditLocks](../model/CreditLocks.tla), or argued where it says so.
 
 ## Result
@@ -57,6 +57,16 @@ A ledger belongs to one member, so it rarely has rivals. Its lock is skipped onl
 
 This is an exclusive write, so [StagedWrite](../model/StagedWrite.tla) covers its recovery, and it needs no `AppendOrder`, floor or fold.
 Rules 2, 3 and 6 are not modelled. The price is that two appends to one ledger wait for each other, like two bookings of one slot.
+
+| `simulate --scale 0.05`, seed 1; p50 / p99 in ms | fff348e9 | Staged commit | With suffixes |
+|---|---|---|---|
+| `lending-ledgers` without the fee | | 1,470 / 2,792 | 1,108 / 1,719 |
+| With the fee, and no coordinator vanishes | | 1,732 / 3,986 | 1,439 / 3,852 |
+| `lending-ledgers` | 2,418 / 8,925 | 2,470 / 10,056 | 3,190 / 13,776 |
+
+The last row measures the readers of a busy record. The benchmark times the release of a vanished booking's locks with a snapshot of its keys, so each account is read
+about every 1.5 s, and 12 lock requests a booking wait behind those readers' barriers. Suffixes make that row worse, because a booking holds its ledgers exclusively while it waits.
+They are kept for the first two rows. The fee needs credit locks, and readers that stop no writer.
 
 | `simulate --scale 0.05`, seed 1; p50 / p99 in ms | fff348e9 | Staged commit | With suffixes |
 |---|---|---|---|
