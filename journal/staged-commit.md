@@ -57,6 +57,8 @@ A healthy key's later version would prove a commit whose other key was revived. 
 ## Wrong guesses
 
 - Keepalives of members had once been removed because a scenario failed with them. The cause was elsewhere: a delegate counted its own wait for a lock as the member's silence.
+- A later version seemed to prove a write whenever the generation is unchanged. An independent, model-run test adopted copies from different times, in which a rival had followed a renunciation,
+  and got half a commit. The first fix distrusted that version, and the same test then lost half of a reported commit in a clean move. Owners now consult their stored ring of applied commits.
 - A second shard of relays and a pushed `ABANDON` each seemed to shorten the chains. Neither is measurable.
 - A random run found a page of a listing and an execution that order two commits differently. It seemed new, but conditions give the same history; see `page-and-execution-disagree`.
 

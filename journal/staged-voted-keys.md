@@ -68,16 +68,6 @@ The last row measures the readers of a busy record. The benchmark times the rele
 about every 1.5 s, and 12 lock requests a booking wait behind those readers' barriers. Suffixes make that row worse, because a booking holds its ledgers exclusively while it waits.
 They are kept for the first two rows. The fee needs credit locks, and readers that stop no writer.
 
-| `simulate --scale 0.05`, seed 1; p50 / p99 in ms | fff348e9 | Staged commit | With suffixes |
-|---|---|---|---|
-| `lending-ledgers` without the fee | | 1,470 / 2,792 | 1,108 / 1,719 |
-| With the fee, and no coordinator vanishes | | 1,732 / 3,986 | 1,439 / 3,852 |
-| `lending-ledgers` | 2,418 / 8,925 | 2,470 / 10,056 | 3,190 / 13,776 |
-
-The last row measures the readers of a busy record. The benchmark times the release of a vanished booking's locks with a snapshot of its keys, so each account is read
-about every 1.5 s, and 12 lock requests a booking wait behind those readers' barriers. Suffixes make that row worse, because a booking holds its ledgers exclusively while it waits.
-They are kept for the first two rows. The fee needs credit locks, and readers that stop no writer.
-
 We also considered a shared lock for appends in round 1. The order of appends is visible, and the commit timestamp is known only
 after the reads. An append that arrives in between may then commit earlier, and round 2 would have to wait for it. That is a refusal again.
 

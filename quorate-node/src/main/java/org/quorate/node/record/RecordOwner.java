@@ -124,7 +124,9 @@ public final class RecordOwner {
         .put(Message.BodyCase.REGISTER_REQUEST, decisions::handleRegisterRequest)
         .put(Message.BodyCase.VOTE_COPY, this::handleVoteCopy)
         .put(Message.BodyCase.REGISTER_COPY, this::handleRegisterCopy)
-        .put(Message.BodyCase.STAGED_WRITE_REQUEST, new StagedWriteService(context)::handleRequest)
+        .put(
+            Message.BodyCase.STAGED_WRITE_REQUEST,
+            new StagedWriteService(context, appliedCommits)::handleRequest)
         .put(Message.BodyCase.OUTCOME_REQUEST, decisions::handleOutcomeRequest)
         .put(
             Message.BodyCase.OUTCOME_EVIDENCE_REQUEST,

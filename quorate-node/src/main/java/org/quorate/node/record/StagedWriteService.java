@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
 import org.quorate.node.replica.Replica;
+import org.quorate.node.state.AppliedCommits;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
@@ -30,9 +31,11 @@ import org.quorate.protocol.wire.StagedWriteRequest;
  */
 final class StagedWriteService {
   private final OwnerContext context;
+  private final AppliedCommits appliedCommits;
 
-  StagedWriteService(OwnerContext context) {
+  StagedWriteService(OwnerContext context, AppliedCommits appliedCommits) {
     this.context = context;
+    this.appliedCommits = appliedCommits;
   }
 
   void handleRequest(Peer sender, Message message) {
@@ -88,7 +91,8 @@ final class StagedWriteService {
     // Only a break or the attempt's outcome lets a commit pass its read lock. A floor is no commit.
     boolean hasVersion = row.getStoredRecord().getVersion() >= version;
     Decision decision = context.findRecordDecision(row, request.getAttemptId());
-    if (decision != null && Records.isCommit(decision)) {
+    if ((decision != null && Records.isCommit(decision))
+        || (hasVersion && reply.getFollowsAdoption() && hasAppliedCommit(request))) {
       reply.setState(State.COMMITTED);
     } else if (LockBreaks.excludesVersion(register, version)) {
       reply.setState(State.BROKEN);
@@ -106,6 +110,12 @@ final class StagedWriteService {
                 && !hasVersion
                 && !register.hasLockBreak()
                 && (lock == null || !lock.permitsStagedCommit()));
+  }
+
+  private boolean hasAppliedCommit(StagedWriteRequest request) {
+    return appliedCommits.containsCommit(
+        context.rows().getPosition(Keys.getReceiptKey(request.getTransactionId())),
+        request.getAttemptId());
   }
 
   private static void checkRequest(StagedWriteRequest request) {

@@ -2,8 +2,11 @@ package org.quorate.node.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.AppliedCommit;
@@ -44,6 +47,15 @@ public final class AppliedCommits {
             .build());
   }
 
+  /**
+   * Returns whether the ring of {@code receiptPosition} still has the commit of {@code attemptId}.
+   */
+  public boolean containsCommit(long receiptPosition, long attemptId) {
+    return Iterables.any(
+        loadRing(receiptPosition / RING_POSITION_COUNT),
+        commit -> commit.getAttemptId() == attemptId);
+  }
+
   /** Returns the page of {@code store} that begins with the ring of {@code request}'s start. */
   public static CommitListReply readPage(NodeStore store, CommitListRequest request) {
     checkArgument(
@@ -72,16 +84,20 @@ public final class AppliedCommits {
   }
 
   private long loadLastSequence(long ringIndex) {
-    long[] lastSequence = {0};
+    return loadRing(ringIndex).stream().mapToLong(AppliedCommit::getSequence).max().orElse(0);
+  }
+
+  private List<AppliedCommit> loadRing(long ringIndex) {
+    List<AppliedCommit> commits = new ArrayList<>();
     store.scanTable(
         NodeStore.Table.APPLIED_COMMITS,
         ringIndex,
         ringIndex + 1,
         (key, value) -> {
-          lastSequence[0] = Math.max(lastSequence[0], parseCommit(value).getSequence());
+          commits.add(parseCommit(value));
           return true;
         });
-    return lastSequence[0];
+    return commits;
   }
 
   private static AppliedCommit parseCommit(ByteString value) {

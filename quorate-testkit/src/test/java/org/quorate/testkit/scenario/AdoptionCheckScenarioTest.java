@@ -119,13 +119,14 @@ class AdoptionCheckScenarioTest extends ShardedScenario {
 
   /** The same early copies, but the transfer has committed before its credit changed again. */
   @Test
-  void stagedTransferWhoseCreditHasChangedAgainKeepsShardsClosed() {
+  void keepsStagedTransferWhoseCreditHasChangedAgain() {
     startShardedCluster(createSettings().withoutInvariantChecks());
     SimulatedClient client = addClient();
     MessageRule outcomes = holdMessages(Messages.ANNOUNCEMENT.or(Messages.RECOVERY));
     TransactionRequest transfer =
         TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build();
-    assertCommitted(startCommit(client, createIdInShardOf(client, KEY), transfer));
+    Call call = startCommit(client, createIdInShardOf(client, KEY), transfer);
+    assertCommitted(call);
     Map<SimulatedNode, DiskImage> earlyImages = captureDisks(keyOwners);
     outcomes.release();
     TransactionRequest put = TransactionRequest.newBuilder().put(otherKey, "20").build();
@@ -134,7 +135,11 @@ class AdoptionCheckScenarioTest extends ShardedScenario {
 
     adoptNetwork(earlyImages);
 
-    assertThat(hasFailureWarning()).isTrue();
+    assertThat(hasFailureWarning()).isFalse();
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .containsEntry(KEY, "7")
+        .containsEntry(otherKey, "20");
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
   }
 
   /** The revived shard has only the receipt of the transfer, or also one of its writes. */

@@ -1,13 +1,5 @@
 package org.quorate.testkit.scenario;
 
-import org.quorate.protocol.wire.QuorumOrigin;
-import org.quorate.protocol.transaction.commit.RequestPlanner;
-import org.quorate.protocol.wire.StagedWriteRequest;
-import org.quorate.protocol.wire.Receipt;
-import org.quorate.protocol.routing.ShardRoute;
-import org.quorate.protocol.wire.StagedWriteReply;
-import org.quorate.protocol.wire.StagedCommit;
-import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.CHANGE;
@@ -20,6 +12,7 @@ import static org.quorate.testkit.scenario.StagedMessages.VOTE_COPY;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 
 import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +27,14 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.client.revival.InDoubtList;
 import org.quorate.client.revival.RevivalReport;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.Receipt;
+import org.quorate.protocol.wire.StagedCommit;
+import org.quorate.protocol.wire.StagedWriteReply;
+import org.quorate.protocol.wire.StagedWriteRequest;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
