@@ -126,6 +126,7 @@ Each file records one design decision: the problem, every option with its number
 - [A quick edit loop](quick-build.md)
 - [Second readings of changed tests](second-readings.md)
 - [The simulator](simulator.md)
+- [The time of CI](ci-time.md)
 - [What the random runs reach](random-run-coverage.md)
 - [Unconfirmed leads](unconfirmed-leads.md)
 - [The random seeds of 0.3.0](random-seeds.md)
