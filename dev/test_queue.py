@@ -15,7 +15,8 @@ from test_server import ServerError, Test, TestResult, TestServer
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 SIMULATOR_MODULE = "quorate-testkit"
-YOUNG_MEBIBYTES_PER_JOB = 256
+# With the default code cache, the classes of the mutants would end up interpreted.
+SHARED_JVM_OPTIONS = ["-XX:+UseParallelGC", "-XX:NewRatio=4", "-XX:ReservedCodeCacheSize=1g"]
 # Frames below a test method say nothing about its failure.
 FRAMEWORK_FRAMES = ("\tat org.junit.", "\tat java.base/", "\tat TestServer.")
 
@@ -46,9 +47,6 @@ class TestQueue:
     ) -> None:
         self._build = build
         self._java_options = java_options
-        # With the default code cache, the classes of the mutants would end up interpreted.
-        self._shared_options = ["-XX:+UseParallelGC", "-XX:ReservedCodeCacheSize=1g"]
-        self._shared_options += [f"-XX:MaxNewSize={YOUNG_MEBIBYTES_PER_JOB * simulated_job_count}m"]
         self._executors = {
             True: ThreadPoolExecutor(simulated_job_count),
             False: ThreadPoolExecutor(process_job_count),
@@ -82,7 +80,8 @@ class TestQueue:
     ) -> tuple[dict[Future[TestResult], Test], dict[Future[TestResult], Mutant]]:
         """Queues the slow tests and their mutants, and then the others, so that none ends late."""
         jobs = self._split_tests(tests)
-        tests_by_future, mutants_by_future = {}, {}
+        tests_by_future: dict[Future[TestResult], Test] = {}
+        mutants_by_future: dict[Future[TestResult], Mutant] = {}
         for is_slow in (True, False):
             for test in jobs:
                 if (test in self._slow_tests) == is_slow:
@@ -101,7 +100,7 @@ class TestQueue:
 
     def _start_shared_server(self, options: list[str]) -> TestServer:
         module = self._build.root / SIMULATOR_MODULE
-        command = ["nice", "java", *self._shared_options, *options, *self._java_options]
+        command = ["nice", "java", *SHARED_JVM_OPTIONS, *options, *self._java_options]
         return TestServer(command, self._get_class_path(module), module)
 
     def _split_tests(self, tests: list[Test]) -> list[Test]:
@@ -169,6 +168,10 @@ def print_totals(test_class: TestClass, results_by_test: dict[Test, TestResult])
         f"{'FAILED' if failure_count else 'passed'} {test_class.source.stem}:",
         f"Tests run: {sum(result.case_count for result in results)}, Failures: {failure_count},",
         f"{sum(result.seconds for result in results):.1f} s"
-        + (f", {slowest_result.seconds:.1f} s in {slowest.method_pattern}" * (len(results) > 1)),
+        + (
+            f", {slowest_result.seconds:.1f} s in {slowest.method_pattern}"
+            if len(results) > 1
+            else ""
+        ),
         flush=True,
     )

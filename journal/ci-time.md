@@ -17,7 +17,7 @@ These are single runs on 8 cores of a busy machine, often beside other jobs, so 
 | Their 743 mutants | 4,150 | 768 | CPU. The median takes 4.3 s, and the longest 257 s |
 | The other 137 mutants and their tests, 4 at once | 1,060 | 792 | Waiting |
 | The models, 5 at once | 1,915 | 765 | CPU |
-| TypeScript, 3 files at once | 410 | 330 | Waiting. The files add up to 695 s, and the longest takes 188 s |
+| TypeScript, 3 files at once | 410 | 330 | Waiting. The files add up to 694 s, and the longest takes 188 s |
 
 That is 17,200 CPU seconds without `release` and `android`, or 9 minutes of 32 cores. The longest class is `FaultTestCommandTest`, with 506 s.
 
@@ -27,10 +27,10 @@ That is 17,200 CPU seconds without `release` and `android`, or 9 minutes of 32 c
 |---|---|
 | Each of five modules is a step, on a copy without the static checks | The chain of 1,633 s becomes its longest link. The gateway's step took 175 s with its build |
 | Maven leaves out the simulated tests, and one queue runs them and their mutants | The tests that mutations name run once, not twice. They get every core, not a quarter or a third |
-| One JVM for those tests, and a job for each method | 4,540 CPU s for `*ScenarioTest` with a JVM for each class. The shared JVM adds the 200 seeds (660 CPU s) and 40 other classes for 4,860 |
+| One JVM for those tests, and a job for each method | 4,540 CPU s for `*ScenarioTest` with a JVM for each class. The shared JVM adds the 200 seeds (660 CPU s) and 43 other classes for 4,860 |
 | `RandomRunTest` uses every core | It had two threads for those 660 CPU s |
 | A running compiler and a class loader for each mutant | A short scenario's mutant takes 1 to 3 s. Two earlier samples took 4.5 and 6.5 CPU s |
-| Three TypeScript files at once | 695 s to 330 s |
+| Three TypeScript files at once | 694 s to 330 s |
 | Three methods at once in `RestoreTest` and `ImportExportTest` | 330 s to 117 s, and 263 s to 95 s |
 | Table tests for `RequestGate` and `AccessPolicy` | 37 mutations need no cluster |
 
