@@ -15,7 +15,11 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.CallEvent;
+import org.quorate.protocol.transaction.CallOptions;
+import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.PhaseObserver;
+import org.quorate.protocol.transaction.RemoteFunction;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 
@@ -23,9 +27,8 @@ import org.quorate.protocol.transaction.TransactionContext;
  * A call that keeps the read locks of a remote function between its requests. One thread at a time
  * uses the package-private methods.
  */
-final class LockedExecution implements TransactionBody, PhaseObserver {
+final class LockedExecution implements TransactionBody, RemoteFunction, PhaseObserver {
   private final ClientConnection connection;
-  private final int callTag;
   private final long holdMillis;
   private final CommitGate gate = new CommitGate();
   private final CompletableFuture<TransactionResult> result;
@@ -50,10 +53,13 @@ final class LockedExecution implements TransactionBody, PhaseObserver {
       long holdMillis,
       long timeoutMillis) {
     this.connection = connection;
-    this.callTag = callTag;
     this.keys = keys;
     this.holdMillis = holdMillis;
-    result = new TransactionStarter(connection, id, timeoutMillis).startCall(this, gate);
+    CallOptions options =
+        CallOptions.DEFAULT.withCallTag(callTag).withPhaseObserver(this).withRemoteFunction(this);
+    result =
+        new TransactionStarter(connection, id, timeoutMillis)
+            .startCall(new CallSpec(this, options, this::handleEvent), gate);
   }
 
   /** Runs {@code listener} once the call has ended. */
@@ -130,11 +136,6 @@ final class LockedExecution implements TransactionBody, PhaseObserver {
   }
 
   @Override
-  public PhaseObserver getPhaseObserver() {
-    return this;
-  }
-
-  @Override
   public void enterPhase(Phase phase) {
     if (request != null) {
       request.getPhaseObserver().enterPhase(phase);
@@ -171,24 +172,13 @@ final class LockedExecution implements TransactionBody, PhaseObserver {
   }
 
   @Override
-  public int getCallTag() {
-    return callTag;
+  public boolean hasRead(String key) {
+    return request != null && request.hasRead(key);
   }
 
-  @Override
-  public boolean isFunctionRead(String key) {
-    return request != null && request.isFunctionRead(key);
-  }
-
-  @Override
-  public void observeStaleRead(String key) {
-    requireNonNull(request).observeStaleRead(key);
-  }
-
-  @Override
-  public void observeEarlierCommit(long fingerprint) {
+  private void handleEvent(CallEvent event) {
     if (request != null) {
-      request.observeEarlierCommit(fingerprint);
+      request.handleEvent(event);
     }
   }
 }

@@ -1,16 +1,22 @@
 package org.quorate.client;
 
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.transaction.CallEvent;
+import org.quorate.protocol.transaction.CallListener;
+import org.quorate.protocol.transaction.CallOptions;
+import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.PhaseObserver;
+import org.quorate.protocol.transaction.RemoteFunction;
 import org.quorate.protocol.transaction.RequestFingerprint;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 
 /** Commits one request, and checks that an earlier commit of its ID was the same request. */
-final class RequestBody implements TransactionBody {
+final class RequestBody implements TransactionBody, RemoteFunction, CallListener {
   private final @Nullable TransactionRequest request;
   private final boolean isFromFunction;
   private final int callTag;
@@ -42,6 +48,21 @@ final class RequestBody implements TransactionBody {
     isResolution = true;
   }
 
+  /** Returns a call that commits only this request. */
+  CallSpec createSpec() {
+    CallOptions options =
+        CallOptions.DEFAULT
+            .withCallTag(callTag)
+            .withFixedRequest(!isFromFunction)
+            .withPhaseObserver(timings)
+            .withRemoteFunction(this);
+    return new CallSpec(this, options, this);
+  }
+
+  PhaseObserver getPhaseObserver() {
+    return timings;
+  }
+
   CommitGate getGate() {
     return gate;
   }
@@ -61,32 +82,35 @@ final class RequestBody implements TransactionBody {
   }
 
   @Override
-  public boolean hasFixedRequest() {
-    return !isFromFunction;
-  }
-
-  @Override
-  public PhaseObserver getPhaseObserver() {
-    return timings;
-  }
-
-  @Override
-  public int getCallTag() {
-    return callTag;
-  }
-
-  @Override
-  public boolean isFunctionRead(String key) {
+  public boolean hasRead(String key) {
     return isFromFunction && request != null && request.getExpectedVersions().containsKey(key);
   }
 
   @Override
-  public void observeStaleRead(String key) {
-    staleKey = key;
+  public boolean keepsIdOpen() {
+    return false;
   }
 
   @Override
-  public void observeEarlierCommit(long fingerprint) {
+  public long getHoldMillis() {
+    return 0;
+  }
+
+  @Override
+  public boolean admitValue(ByteString key, int byteCount) {
+    return true;
+  }
+
+  @Override
+  public void handleEvent(CallEvent event) {
+    if (event instanceof CallEvent.StaleRead read) {
+      staleKey = read.key();
+    } else if (event instanceof CallEvent.EarlierCommit commit) {
+      compareEarlierCommit(commit.fingerprint());
+    }
+  }
+
+  private void compareEarlierCommit(long fingerprint) {
     isOwnCommit = RequestFingerprint.hasCallTag(fingerprint, callTag);
     hasUnknownFingerprint = !RequestFingerprint.isKnown(fingerprint);
     isIdReused =

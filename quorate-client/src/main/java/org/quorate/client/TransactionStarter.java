@@ -12,9 +12,9 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.transaction.Coordinator;
-import org.quorate.protocol.transaction.TransactionBody;
 
 /**
  * Starts one call or resolution of a transaction, unless its ID is dated more than the retention
@@ -36,12 +36,12 @@ final class TransactionStarter {
   }
 
   /** Returns the result, or a future that fails with {@link IllegalArgumentException}. */
-  CompletableFuture<TransactionResult> startCall(TransactionBody body, CommitGate gate) {
+  CompletableFuture<TransactionResult> startCall(CallSpec spec, CommitGate gate) {
     return connection
         .<Supplier<TransactionResult>>startOperation(
             () -> new TransactionResult.Unknown(id),
             timeoutMillis,
-            (session, callback) -> checkIdAndRun(session, body, callback))
+            (session, callback) -> checkIdAndRun(session, spec, callback))
         .exceptionally(failure -> handleFailure(failure, gate))
         .thenApply(result -> explainResult(result.get()));
   }
@@ -102,13 +102,13 @@ final class TransactionStarter {
   }
 
   private void checkIdAndRun(
-      ClientSession session, TransactionBody body, Consumer<Supplier<TransactionResult>> callback) {
+      ClientSession session, CallSpec spec, Consumer<Supplier<TransactionResult>> callback) {
     checkId(
         session,
         remainingMillis ->
             session
                 .getCoordinator()
-                .runTransaction(id, remainingMillis, body, result -> callback.accept(() -> result)),
+                .runTransaction(id, remainingMillis, spec, result -> callback.accept(() -> result)),
         remainingMillis -> callback.accept(createRejection(session)),
         () -> callback.accept(() -> new TransactionResult.Unknown(id)));
   }

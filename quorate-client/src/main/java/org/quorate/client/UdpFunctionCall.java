@@ -16,9 +16,10 @@ import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.transaction.PhaseObserver;
+import org.quorate.protocol.transaction.CallEvent;
+import org.quorate.protocol.transaction.CallOptions;
+import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.RequestFingerprint;
-import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 
 /** Connects a function on the calling thread to a coordinator's call on the event loop. */
@@ -43,6 +44,9 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
   /** The execution that the function has run last. Its flag changes on the loop. */
   private @Nullable Execution latestExecution;
 
+  /** The flag of the execution that the coordinator has started last. Used only on the loop. */
+  private AtomicBoolean hasValidatedReads = new AtomicBoolean();
+
   UdpFunctionCall(
       ClientConnection connection,
       TransactionId id,
@@ -52,38 +56,26 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
     this.connection = connection;
     this.callTag = callTag;
     deadline = new CallDeadline(timeoutMillis);
-    TransactionBody body =
-        new TransactionBody() {
-          private AtomicBoolean hasValidatedReads = new AtomicBoolean();
-
-          @Override
-          public void execute(TransactionContext started) {
-            hasValidatedReads = new AtomicBoolean(true);
-            executions.add(Optional.of(new Execution(started, hasValidatedReads)));
-          }
-
-          @Override
-          public PhaseObserver getPhaseObserver() {
-            return timings;
-          }
-
-          @Override
-          public int getCallTag() {
-            return callTag;
-          }
-
-          @Override
-          public void observeReadOrder(boolean isValidated) {
-            hasValidatedReads.set(isValidated);
-          }
-
-          @Override
-          public void observeEarlierCommit(long fingerprint) {
-            earlierFingerprint = fingerprint;
-          }
-        };
-    pendingResult = new TransactionStarter(connection, id, timeoutMillis).startCall(body, gate);
+    CallSpec spec =
+        new CallSpec(
+            this::startExecution,
+            CallOptions.DEFAULT.withCallTag(callTag).withPhaseObserver(timings),
+            this::handleEvent);
+    pendingResult = new TransactionStarter(connection, id, timeoutMillis).startCall(spec, gate);
     var unused = pendingResult.whenComplete((value, error) -> executions.add(Optional.empty()));
+  }
+
+  private void startExecution(TransactionContext context) {
+    hasValidatedReads = new AtomicBoolean(true);
+    executions.add(Optional.of(new Execution(context, hasValidatedReads)));
+  }
+
+  private void handleEvent(CallEvent event) {
+    if (event instanceof CallEvent.ReadOrder order) {
+      hasValidatedReads.set(order.isValidated());
+    } else if (event instanceof CallEvent.EarlierCommit commit) {
+      earlierFingerprint = commit.fingerprint();
+    }
   }
 
   @Override

@@ -203,7 +203,7 @@ final class UdpTransport implements ClientTransport {
   CompletableFuture<TransactionResult> startCommit(
       TransactionId id, RequestBody body, long timeoutMillis) {
     return new TransactionStarter(connection, id, timeoutMillis)
-        .startCall(body, body.getGate())
+        .startCall(body.createSpec(), body.getGate())
         .thenApply(body::checkResult);
   }
 

@@ -107,7 +107,7 @@ final class BodyExecution implements TransactionContext {
 
           this.onDiscarded = () -> {};
           allKeys.forEach(key -> readRecords.put(key, requireNonNull(records.get(key))));
-          call.getBody().observeReadOrder(findValidator(allKeys) == null);
+          call.getListener().handleEvent(new CallEvent.ReadOrder(findValidator(allKeys) == null));
           call.getFunctionTimer().startInterval();
           onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
         };
@@ -254,7 +254,7 @@ final class BodyExecution implements TransactionContext {
                 return;
               }
               if (records.isEmpty()) {
-                var unused = call.getBody().admitValue(keys.iterator().next(), Integer.MAX_VALUE);
+                var unused = call.admitValue(keys.iterator().next(), Integer.MAX_VALUE);
                 return;
               }
               attempts.setSnapshotTimestamp(Records.findNewestTimestamp(records.values()) + 1);
@@ -267,7 +267,8 @@ final class BodyExecution implements TransactionContext {
             });
     if (commit != null) {
       read.setValueAdmission(call::admitValue);
-    } else if (call.getBody().keepsIdOpen() || !call.getBody().getMemberTransactionId().isEmpty()) {
+    } else if (call.getOptions().remoteFunction().keepsIdOpen()
+        || call.getOptions().hasDelegator()) {
       // A snapshot cannot charge its downloads to the quota of a remote function.
       read.limitValueBytes(LargeValues.MAX_PIECE_BYTES);
     }

@@ -37,7 +37,7 @@ final class CallAttempts {
 
   private final PeerContext context;
   private final TransactionId id;
-  private final TransactionBody body;
+  private final CallOptions options;
   private final ByteString memberTransactionId;
 
   private final Attempt.Listener listener;
@@ -74,14 +74,14 @@ final class CallAttempts {
   CallAttempts(
       PeerContext context,
       TransactionId id,
-      TransactionBody body,
+      CallOptions options,
       long timeoutMillis,
       Attempt.Listener listener,
       Runnable onRenewalDue) {
     this.context = context;
     this.id = id;
-    this.body = body;
-    this.memberTransactionId = body.getMemberTransactionId();
+    this.options = options;
+    this.memberTransactionId = options.delegator().getTransactionId();
     setTimeout(timeoutMillis);
     this.listener = listener;
     this.renewal = new IdRenewal(context, onRenewalDue);
@@ -135,7 +135,7 @@ final class CallAttempts {
             admission,
             /* isUnprompted= */ false,
             memberTransactionId,
-            body.permitsStagedCommit());
+            options.permitsStagedCommit());
     openAttempt = new Attempt(context, plan, listener);
     return openAttempt;
   }

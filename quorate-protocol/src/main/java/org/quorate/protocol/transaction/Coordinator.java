@@ -239,15 +239,21 @@ public final class Coordinator {
         });
   }
 
-  /**
-   * Executes {@code body} until it commits, is refused or runs out of time. A bound ID that this
-   * coordinator may not commit is resolved instead.
-   */
+  /** Runs {@code body} with the default options and no listener. */
   public void runTransaction(
       TransactionId id,
       long timeoutMillis,
       TransactionBody body,
       Consumer<TransactionResult> callback) {
+    runTransaction(id, timeoutMillis, new CallSpec(body), callback);
+  }
+
+  /**
+   * Executes the body of {@code spec} until it commits, is refused or runs out of time. A bound ID
+   * that this coordinator may not commit is resolved instead.
+   */
+  public void runTransaction(
+      TransactionId id, long timeoutMillis, CallSpec spec, Consumer<TransactionResult> callback) {
     if (isForeignId(id)) {
       checkForeignIdExpired(
           id,
@@ -258,12 +264,12 @@ public final class Coordinator {
                       ? new TransactionResult.Expired(id)
                       : new TransactionResult.Unknown(id)));
     } else if (ids.hasEarlierTag(id)) {
-      readFinalResult(id, timeoutMillis, body, callback);
+      readFinalResult(id, timeoutMillis, spec, callback);
     } else if (!ids.mayCommit(id)) {
-      commitOrResolve(id, timeoutMillis, body, callback);
+      commitOrResolve(id, timeoutMillis, spec, callback);
     } else if (ids.hasNetworkTag(id)
         && TransactionIdTag.getTimeSource(id.uuid()) == TimeSource.NETWORK) {
-      startCall(id, timeoutMillis, body, callback);
+      startCall(id, timeoutMillis, spec, callback);
     } else {
       unfinishedAborts.removeId(id);
       checkOrigin(
@@ -275,32 +281,45 @@ public final class Coordinator {
             }
             callback.accept(result);
           },
-          remainingMillis -> commitAfterDate(id, remainingMillis, body, callback));
+          remainingMillis -> commitAfterDate(id, remainingMillis, spec, callback));
     }
   }
 
   private void commitOrResolve(
-      TransactionId id,
-      long timeoutMillis,
-      TransactionBody body,
-      Consumer<TransactionResult> callback) {
+      TransactionId id, long timeoutMillis, CallSpec spec, Consumer<TransactionResult> callback) {
     if (ids.mayCommit(id)) {
-      startCall(id, timeoutMillis, body, callback);
+      startCall(id, timeoutMillis, spec, callback);
     } else {
       startResolution(
           id,
           timeoutMillis,
-          new ResolvingBody(body, "was refused before, or is bound to the client that created it"),
+          spec,
+          "was refused before, or is bound to the client that created it",
           callback);
     }
   }
 
+  /** Resolves {@code id}, and explains a refusal by {@code cause}, which completes a sentence. */
   private void startResolution(
       TransactionId id,
       long timeoutMillis,
-      ResolvingBody body,
+      CallSpec spec,
+      String cause,
       Consumer<TransactionResult> callback) {
-    startCall(id, timeoutMillis, body, result -> callback.accept(body.explainResult(result)));
+    TransactionResult refusal =
+        new TransactionResult.Refused(
+            id, RefusalReason.ABORTED, "the transaction ID " + cause + "; retry with a new ID");
+    startCall(
+        id,
+        timeoutMillis,
+        createResolution(spec),
+        result -> callback.accept(result instanceof TransactionResult.Refused ? refusal : result));
+  }
+
+  /** The function never runs, so it cannot keep the ID open for a rerun. */
+  private static CallSpec createResolution(CallSpec spec) {
+    return spec.withBody(TransactionContext::cancel)
+        .withOptions(spec.options().withRemoteFunction(RemoteFunction.NONE));
   }
 
   /**
@@ -308,10 +327,7 @@ public final class Coordinator {
    * date. Every later import or revival then expires it.
    */
   private void commitAfterDate(
-      TransactionId id,
-      long timeoutMillis,
-      TransactionBody body,
-      Consumer<TransactionResult> callback) {
+      TransactionId id, long timeoutMillis, CallSpec spec, Consumer<TransactionResult> callback) {
     long deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
     connect(
         ImmutableList.of(),
@@ -322,41 +338,37 @@ public final class Coordinator {
               id.getCreationMillis()
                   - context.clock().getIdMillis()
                   - (ids.hasNetworkTag(id) ? 0 : MAX_FOREIGN_ID_LEAD_MILLIS);
-          ResolvingBody resolution =
-              new ResolvingBody(
-                  body,
-                  ids.hasNetworkTag(id)
-                      ? "was created before any node told the time, by a clock that is ahead"
-                      : "is dated ahead of network time by the clock that created it");
+          String cause =
+              ids.hasNetworkTag(id)
+                  ? "was created before any node told the time, by a clock that is ahead"
+                  : "is dated ahead of network time by the clock that created it";
           if (!isConnected) {
-            startCall(id, /* timeoutMillis= */ 0, resolution, callback);
+            startCall(id, /* timeoutMillis= */ 0, createResolution(spec), callback);
           } else if (precedesRetentionPeriod(id)) {
-            startResolution(id, remainingMillis, resolution, callback);
+            startResolution(id, remainingMillis, spec, cause, callback);
           } else if (leadMillis <= 0) {
-            commitOrResolve(id, remainingMillis, body, callback);
+            commitOrResolve(id, remainingMillis, spec, callback);
           } else if (leadMillis <= remainingMillis / 2) {
             context.schedule(
                 leadMillis,
-                () -> commitAfterDate(id, remainingMillis - leadMillis, body, callback));
+                () -> commitAfterDate(id, remainingMillis - leadMillis, spec, callback));
           } else {
-            startResolution(id, remainingMillis, resolution, callback);
+            startResolution(id, remainingMillis, spec, cause, callback);
           }
         });
   }
 
   /** Passes the stored outcome of {@code id}, which cannot lock here, or else expired. */
   private void readFinalResult(
-      TransactionId id,
-      long timeoutMillis,
-      TransactionBody body,
-      Consumer<TransactionResult> callback) {
-    ObservedBody observedBody = new ObservedBody(body, watches, permitsStagedCommit);
+      TransactionId id, long timeoutMillis, CallSpec spec, Consumer<TransactionResult> callback) {
+    WatchedCall watched = new WatchedCall(watches);
+    CallListener listener = watched.observeCall(spec).listener();
     Deadline deadline =
         new Deadline(timeoutMillis, () -> callback.accept(new TransactionResult.Unknown(id)));
     Consumer<TransactionResult> onResult =
         result -> {
           deadline.timer.cancel();
-          observedBody.observeResult(result);
+          watched.observeResult(result);
           callback.accept(result);
         };
     BiConsumer<Boolean, Long> onReceipt =
@@ -366,14 +378,14 @@ public final class Coordinator {
                 expireUnverifiedAbort(
                     id, AbortedReceipts.createResult(id, fingerprint, /* refusal= */ null)));
           } else {
-            observedBody.observeEarlierCommit(fingerprint);
+            listener.handleEvent(new CallEvent.EarlierCommit(fingerprint));
             onResult.accept(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
           }
         };
     Timer[] read = {Timer.NONE};
     deadline.startWhenConnected(
         ImmutableList.of(),
-        () -> read[0] = FinalReceiptRead.startRead(context, id, observedBody, onReceipt, onResult),
+        () -> read[0] = FinalReceiptRead.startRead(context, id, listener, onReceipt, onResult),
         () -> read[0].cancel());
   }
 
@@ -421,11 +433,8 @@ public final class Coordinator {
   }
 
   private void startCall(
-      TransactionId id,
-      long timeoutMillis,
-      TransactionBody body,
-      Consumer<TransactionResult> callback) {
-    ObservedBody observedBody = new ObservedBody(body, watches, permitsStagedCommit);
+      TransactionId id, long timeoutMillis, CallSpec spec, Consumer<TransactionResult> callback) {
+    WatchedCall watched = new WatchedCall(watches);
     boolean isFirstUse = ids.markUsed(id);
     long deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
     Consumer<TransactionResult> onResult =
@@ -435,15 +444,16 @@ public final class Coordinator {
             ids.closeId(id);
           }
           watches.runAfterDelivery(
-              result.isCommitted() ? observedBody.getSubmittedKeys() : ImmutableSet.of(),
+              result.isCommitted() ? watched.getSubmittedKeys() : ImmutableSet.of(),
               deadlineMillis - context.getMonotonicMillis(),
               () -> {
-                observedBody.observeResult(result);
+                watched.observeResult(result);
                 callback.accept(expireUnverifiedAbort(id, result));
               });
         };
     TransactionCall call =
-        new TransactionCall(context, id, isFirstUse, timeoutMillis, observedBody, onResult);
+        new TransactionCall(
+            context, id, isFirstUse, timeoutMillis, configureCall(spec, watched), onResult);
     int rank = computeSheddingRank(Arrays.hashCode(id.toByteArray()));
     call.setAdmission(new Admission(context, rank, timeoutMillis));
     unfinishedAborts.removeId(id);
@@ -471,6 +481,13 @@ public final class Coordinator {
             call.start(isConnected);
           }
         });
+  }
+
+  private CallSpec configureCall(CallSpec spec, WatchedCall watched) {
+    CallSpec observed = watched.observeCall(spec);
+    return permitsStagedCommit
+        ? observed
+        : observed.withOptions(spec.options().withStagedCommit(false));
   }
 
   private TransactionResult expireUnverifiedAbort(TransactionId id, TransactionResult result) {
@@ -585,16 +602,16 @@ public final class Coordinator {
 
   /** Resolves {@code id} as an ID of this network. */
   void abortId(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
-    ObservedBody body = new ObservedBody(TransactionContext::cancel, watches, permitsStagedCommit);
+    WatchedCall watched = new WatchedCall(watches);
     TransactionCall call =
         new TransactionCall(
             context,
             id,
             /* isOnlyUse= */ false,
             timeoutMillis,
-            body,
+            configureCall(new CallSpec(TransactionContext::cancel), watched),
             result -> {
-              body.observeResult(result);
+              watched.observeResult(result);
               callback.accept(getOutcome(expireUnverifiedAbort(id, result)));
             });
     connect(ImmutableList.of(), timeoutMillis, call::start);

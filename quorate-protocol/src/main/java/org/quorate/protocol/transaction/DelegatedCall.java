@@ -35,7 +35,7 @@ import org.quorate.protocol.wire.Record;
  *
  * <p>Invariant: once a step has a reply other than UNKNOWN or COMMITTED, it never commits (R9).
  */
-public final class DelegatedCall implements TransactionBody {
+public final class DelegatedCall implements RemoteFunction, Delegator {
   /** Connects the call to its member. */
   public interface Listener {
     /** The latest step has ended with {@code reply}. */
@@ -129,7 +129,10 @@ public final class DelegatedCall implements TransactionBody {
             coordinator.createDelegateId(step.getMemberId()),
             /* isOnlyUse= */ true,
             step.getTimeoutMillis(/* elapsedMillis= */ 0),
-            this,
+            new CallSpec(
+                this::executeStep,
+                CallOptions.DEFAULT.withRemoteFunction(this).withDelegator(this),
+                this::handleEvent),
             result -> handleResult(result, admission.findRejection()));
     call.setAdmission(admission);
     restartPollTimer();
@@ -177,8 +180,7 @@ public final class DelegatedCall implements TransactionBody {
     requireNonNull(call).releaseAndRefuse(isDeclined && phase == Phase.ANSWERED);
   }
 
-  @Override
-  public void execute(TransactionContext started) {
+  private void executeStep(TransactionContext started) {
     // A request without earlier reads may be open at another delegate too. A failed validation does
     // not prove that it is stale, so it is submitted again.
     boolean hadReads = execution != null && !execution.getReadRecords().isEmpty();
@@ -379,14 +381,23 @@ public final class DelegatedCall implements TransactionBody {
     }
   }
 
+  private void handleEvent(CallEvent event) {
+    if (event instanceof CallEvent.ReadOrder order) {
+      hasValidatedReads = order.isValidated();
+    } else if (event instanceof CallEvent.FutureWatermark) {
+      isBelowFutureWatermark = true;
+    }
+  }
+
+  /** A mismatch refuses the delegate's own ID, and the member decides whether to rerun. */
   @Override
-  public void observeReadOrder(boolean isValidated) {
-    hasValidatedReads = isValidated;
+  public boolean hasRead(String key) {
+    return false;
   }
 
   @Override
-  public void observeFutureWatermark() {
-    isBelowFutureWatermark = true;
+  public boolean keepsIdOpen() {
+    return false;
   }
 
   @Override
@@ -405,7 +416,7 @@ public final class DelegatedCall implements TransactionBody {
   }
 
   @Override
-  public Principal getDelegator() {
+  public Principal getPrincipal() {
     return step.getMember();
   }
 
@@ -419,14 +430,14 @@ public final class DelegatedCall implements TransactionBody {
   }
 
   @Override
-  public ByteString getMemberTransactionId() {
+  public ByteString getTransactionId() {
     return ByteString.copyFrom(step.getMemberId().toByteArray());
   }
 
   @Override
-  public Map<ByteString, Change> getMemberReceipt(TransactionRequest request) {
+  public Map<ByteString, Change> createReceipt(TransactionRequest request) {
     return ImmutableMap.of(
-        Keys.getReceiptKey(getMemberTransactionId()),
+        Keys.getReceiptKey(getTransactionId()),
         RequestPlanner.createReceiptChange(
             RequestPlanner.createReceipt(request, context.routes())
                 .setRequestFingerprint(step.getFingerprint())));

@@ -61,7 +61,8 @@ final class Delegation {
   private final PeerContext context;
   private final TransactionId id;
   private final ByteString encodedId;
-  private final TransactionBody body;
+  private final CallOptions options;
+  private final CallListener listener;
   private final Set<Long> fingerprints = new HashSet<>();
   private @Nullable SelectionCall selection;
   private @Nullable DelegationSession session;
@@ -78,11 +79,17 @@ final class Delegation {
   private boolean hasSentStep;
   private boolean hasReplacedUnavailableDelegate;
 
-  Delegation(PeerContext context, TransactionId id, TransactionBody body, long deadlineMillis) {
+  Delegation(
+      PeerContext context,
+      TransactionId id,
+      CallOptions options,
+      CallListener listener,
+      long deadlineMillis) {
     this.context = context;
     this.id = id;
     this.encodedId = ByteString.copyFrom(id.toByteArray());
-    this.body = body;
+    this.options = options;
+    this.listener = listener;
     this.deadlineMillis = deadlineMillis;
   }
 
@@ -146,7 +153,7 @@ final class Delegation {
     startStep(
         DelegationRequest.newBuilder()
             .setKind(Kind.READ)
-            .setRefusesStagedCommit(!body.permitsStagedCommit())
+            .setRefusesStagedCommit(!options.permitsStagedCommit())
             .addAllReads(DelegationCodec.encodeReads(keys, records))
             .addAllDeclaredKeys(
                 Collections2.transform(Sets.difference(declaredKeys, keys), Keys::decodeKey)),
@@ -190,13 +197,13 @@ final class Delegation {
     long fingerprint =
         RequestFingerprint.markCall(
             RequestFingerprint.computeCallFingerprint(request, context.environment().createId()),
-            body);
+            options);
     fingerprints.add(fingerprint);
     startStep(
         DelegationRequest.newBuilder()
             .setKind(Kind.COMMIT)
             .setRequestFingerprint(fingerprint)
-            .setRefusesStagedCommit(!body.permitsStagedCommit())
+            .setRefusesStagedCommit(!options.permitsStagedCommit())
             .addAllEntries(DelegationCodec.encodeRequest(request, readRecords)),
         admission,
         records -> callback.accept(new TransactionResult.Unknown(id)),
@@ -303,7 +310,7 @@ final class Delegation {
     boolean isFirst = !hasSentStep;
     hasSentStep = true;
     if (isFirst) {
-      body.observeStep(CommitStep.SENDING_LOCKS);
+      listener.handleEvent(new CallEvent.Step(CommitStep.SENDING_LOCKS));
     }
     requireNonNull(session)
         .sendStep(
@@ -318,10 +325,10 @@ final class Delegation {
       scheduleNotices();
     }
     if (isFirst) {
-      body.observeStep(CommitStep.SENT_LOCKS);
+      listener.handleEvent(new CallEvent.Step(CommitStep.SENT_LOCKS));
     }
     if (sent.request().getKind() != Kind.READ) {
-      body.observeStep(CommitStep.SENT_NEXT_STEP);
+      listener.handleEvent(new CallEvent.Step(CommitStep.SENT_NEXT_STEP));
     }
   }
 
@@ -438,10 +445,10 @@ final class Delegation {
     if (receipt.getAborted()) {
       return AbortedReceipts.createResult(id, receipt.getRequestFingerprint(), /* refusal= */ null);
     }
-    body.observeCommitTimestamp(record.getTimestamp());
+    listener.handleEvent(new CallEvent.CommitTimestamp(record.getTimestamp()));
     boolean byEarlierCall = !hasSubmitted(receipt.getRequestFingerprint());
     if (byEarlierCall) {
-      body.observeEarlierCommit(receipt.getRequestFingerprint());
+      listener.handleEvent(new CallEvent.EarlierCommit(receipt.getRequestFingerprint()));
     }
     return new TransactionResult.Committed(id, byEarlierCall);
   }

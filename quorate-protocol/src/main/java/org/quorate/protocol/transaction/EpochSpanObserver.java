@@ -5,21 +5,21 @@ import java.util.HashMap;
 import java.util.Map;
 import org.quorate.protocol.transaction.commit.CommitStep;
 
-/** Tells the body of a call, once, that the call has seen a key in two epochs. */
+/** Tells the listener of a call, once, that the call has seen a key in two epochs. */
 final class EpochSpanObserver {
-  private final TransactionBody body;
+  private final CallListener listener;
   private final Map<ByteString, Long> firstEpochs = new HashMap<>();
   private boolean spannedEpochs;
 
-  EpochSpanObserver(TransactionBody body) {
-    this.body = body;
+  EpochSpanObserver(CallListener listener) {
+    this.listener = listener;
   }
 
   void observeEpoch(ByteString key, long epoch) {
     Long firstEpoch = firstEpochs.putIfAbsent(key, epoch);
     if (firstEpoch != null && firstEpoch != epoch && !spannedEpochs) {
       spannedEpochs = true;
-      body.observeStep(CommitStep.SPANNED_EPOCHS);
+      listener.handleEvent(new CallEvent.Step(CommitStep.SPANNED_EPOCHS));
     }
   }
 }

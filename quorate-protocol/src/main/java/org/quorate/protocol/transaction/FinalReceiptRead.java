@@ -23,7 +23,7 @@ final class FinalReceiptRead {
   static Timer startRead(
       PeerContext context,
       TransactionId id,
-      TransactionBody body,
+      CallListener listener,
       BiConsumer<Boolean, Long> onReceipt,
       Consumer<TransactionResult> onNoReceipt) {
     SnapshotRead read =
@@ -37,7 +37,7 @@ final class FinalReceiptRead {
                 onNoReceipt.accept(new TransactionResult.Expired(id));
               } else {
                 Receipt receipt = Records.parseReceipt(record);
-                body.observeCommitTimestamp(record.getTimestamp());
+                listener.handleEvent(new CallEvent.CommitTimestamp(record.getTimestamp()));
                 onReceipt.accept(receipt.getAborted(), receipt.getRequestFingerprint());
               }
             });

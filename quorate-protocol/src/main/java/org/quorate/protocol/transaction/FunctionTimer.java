@@ -8,14 +8,14 @@ final class FunctionTimer {
   static final long MAX_HOLD_MILLIS = 10_000;
 
   private final PeerContext context;
-  private final TransactionBody body;
+  private final RemoteFunction remoteFunction;
   private long startMillis;
   private boolean isRunning;
   private long maxComputeMillis;
 
-  FunctionTimer(PeerContext context, TransactionBody body) {
+  FunctionTimer(PeerContext context, RemoteFunction remoteFunction) {
     this.context = context;
-    this.body = body;
+    this.remoteFunction = remoteFunction;
   }
 
   /** Notes that the function has received records. */
@@ -34,6 +34,7 @@ final class FunctionTimer {
 
   /** Returns for how long the locks of a read should wait for the function's next request. */
   long getHoldMillis() {
-    return Math.min(Math.max(2 * maxComputeMillis, body.getHoldMillis()), MAX_HOLD_MILLIS);
+    return Math.min(
+        Math.max(2 * maxComputeMillis, remoteFunction.getHoldMillis()), MAX_HOLD_MILLIS);
   }
 }

@@ -40,7 +40,7 @@ final class RequestCommit {
   private final CallAttempts attempts;
   private final BodyExecution execution;
   private final TransactionRequest request;
-  private final TransactionBody body;
+  private final Delegator delegator;
   private final OwnedRecords owned;
   private final Map<ByteString, Record> readRecords;
 
@@ -66,13 +66,13 @@ final class RequestCommit {
     this.attempts = attempts;
     this.execution = execution;
     this.request = request;
-    this.body = call.getBody();
-    this.owned = new OwnedRecords(body.getDelegator(), request);
+    this.delegator = call.getOptions().delegator();
+    this.owned = new OwnedRecords(delegator.getPrincipal(), request);
     this.readRecords = execution.getReadRecords();
     this.locksExpectedKeys =
         readRecords.isEmpty()
-            && body.getValueHashes().isEmpty()
-            && body.permitsStagedCommit()
+            && delegator.getValueHashes().isEmpty()
+            && call.getOptions().permitsStagedCommit()
             && context.isWideArea()
             && attempts.getReadMode() != ReadMode.OPTIMISTIC
             && !request.getExpectedVersions().isEmpty()
@@ -81,7 +81,7 @@ final class RequestCommit {
 
   void start() {
     if (!readRecords.isEmpty()
-        && !readRecords.keySet().containsAll(body.getValueHashes().keySet())) {
+        && !readRecords.keySet().containsAll(delegator.getValueHashes().keySet())) {
       // A delegate holds only the stale keys of a large read, which a failed vote would unlock.
       attempts.getFailedKeys().addAll(RequestPlanner.findGuardedKeys(request));
     }
@@ -171,7 +171,7 @@ final class RequestCommit {
     }
     Map<ByteString, Change> changes =
         RequestPlanner.createChanges(request, readRecords.keySet(), records);
-    changes.putAll(body.getMemberReceipt(request));
+    changes.putAll(delegator.createReceipt(request));
     Map<ByteString, ByteString> values = ValueUpload.selectValues(changes);
     if (values.isEmpty() || values.equals(uploadedValues)) {
       commitChanges(changes, Maps.filterKeys(references, values::containsKey));
@@ -208,7 +208,9 @@ final class RequestCommit {
     uploadedValues = ImmutableMap.of();
     Receipt.Builder receipt = createReceipt();
     Map<ByteString, Long> hashes =
-        body.getValueHashes().isEmpty() ? Records.hashValues(readRecords) : body.getValueHashes();
+        delegator.getValueHashes().isEmpty()
+            ? Records.hashValues(readRecords)
+            : delegator.getValueHashes();
     attempts.acquireAttempt(
         changes.keySet(),
         key -> execution.findQueueEntry(key, ImmutableSet.of()),
@@ -219,12 +221,14 @@ final class RequestCommit {
    * A delegate's receipt equals its member's, because a revival restores both from one decision.
    */
   private Receipt.Builder createReceipt() {
-    Change memberReceipt = Iterables.getOnlyElement(body.getMemberReceipt(request).values(), null);
+    Change memberReceipt =
+        Iterables.getOnlyElement(delegator.createReceipt(request).values(), null);
     return memberReceipt != null
         ? Records.parseReceipt(memberReceipt.getReplace().getValue()).toBuilder()
         : RequestPlanner.createReceipt(request, context.routes())
             .setRequestFingerprint(
-                RequestFingerprint.markCall(RequestFingerprint.computeFingerprint(request), body));
+                RequestFingerprint.markCall(
+                    RequestFingerprint.computeFingerprint(request), call.getOptions()));
   }
 
   /** Returns the lock request for the change of {@code key}, or null unless it is a voted key. */
@@ -269,11 +273,11 @@ final class RequestCommit {
    */
   private boolean refuseIfCheckFails(Map<ByteString, Record> records) {
     FailedCondition mismatch =
-        RequestPlanner.findVersionMismatch(request, body.getValueHashes(), records);
+        RequestPlanner.findVersionMismatch(request, delegator.getValueHashes(), records);
     FailedCondition failed =
         mismatch != null ? mismatch : RequestPlanner.findBrokenGuard(request, records);
     if (failed == null) {
-      failed = owned.findForeignValue(records, body.getHoldCutoffMillis());
+      failed = owned.findForeignValue(records, delegator.getHoldCutoffMillis());
     }
     if (failed == null) {
       failed = new CheckedAppends(request, readRecords.keySet(), records).findExceededLimit();

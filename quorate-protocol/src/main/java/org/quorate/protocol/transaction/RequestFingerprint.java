@@ -10,7 +10,7 @@ import org.quorate.api.Write;
 
 /** The hash by which a receipt identifies its request. It is stored, so it must never change. */
 public final class RequestFingerprint {
-  /** The {@link TransactionBody#getCallTag} of a call that only one coordinator runs. */
+  /** The {@link CallOptions#callTag} of a call that only one coordinator runs. */
   public static final int NO_CALL_TAG = 0;
 
   /** A tag takes the bits of CALL_MASK above FUNCTION_BIT. */
@@ -42,14 +42,16 @@ public final class RequestFingerprint {
     return callTag != NO_CALL_TAG && (fingerprint & CALL_MASK) >>> 1 == callTag;
   }
 
-  /** Returns {@code fingerprint} with the tag of {@code body}, marked if its request is fixed. */
-  static long markCall(long fingerprint, TransactionBody body) {
-    long callTag = body.getCallTag();
+  /**
+   * Returns {@code fingerprint} with the tag of {@code options}, marked if the request is fixed.
+   */
+  static long markCall(long fingerprint, CallOptions options) {
+    long callTag = options.callTag();
     long tagged =
         callTag == NO_CALL_TAG
             ? fingerprint
             : (fingerprint & ~CALL_MASK) | (callTag << 1) | FUNCTION_BIT;
-    return body.hasFixedRequest() ? tagged & ~FUNCTION_BIT : tagged;
+    return options.hasFixedRequest() ? tagged & ~FUNCTION_BIT : tagged;
   }
 
   /** Returns whether a receipt with {@code fingerprint} may have committed {@code request}. */

@@ -52,6 +52,8 @@ final class TransactionCall implements Attempt.Listener {
   private final PeerContext context;
   private final TransactionId id;
   private final TransactionBody body;
+  private final CallOptions options;
+  private final CallListener listener;
   private final PhaseTracker phases;
   private final Delegation delegation;
   private final CallAttempts attempts;
@@ -95,21 +97,23 @@ final class TransactionCall implements Attempt.Listener {
       TransactionId id,
       boolean isOnlyUse,
       long timeoutMillis,
-      TransactionBody body,
+      CallSpec spec,
       Consumer<TransactionResult> callback) {
     this.id = id;
     this.isOnlyUse = isOnlyUse;
-    this.body = body;
+    this.body = spec.body();
+    this.options = spec.options();
+    this.listener = spec.listener();
     this.callback = callback;
     this.deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
-    this.phases = new PhaseTracker(body.getPhaseObserver());
+    this.phases = new PhaseTracker(options.phaseObserver());
     this.context =
         context
-            .withEpochObserver(new EpochSpanObserver(body)::observeEpoch)
+            .withEpochObserver(new EpochSpanObserver(listener)::observeEpoch)
             .withLookupObserver(phases::observeLookup);
-    this.delegation = new Delegation(context, id, body, deadlineMillis);
-    this.functionTimer = new FunctionTimer(context, body);
-    this.attempts = new CallAttempts(this.context, id, body, timeoutMillis, this, this::renewId);
+    this.delegation = new Delegation(context, id, options, listener, deadlineMillis);
+    this.functionTimer = new FunctionTimer(context, options.remoteFunction());
+    this.attempts = new CallAttempts(this.context, id, options, timeoutMillis, this, this::renewId);
   }
 
   /** Lets overloaded owners reject the first requests of this call. */
@@ -138,8 +142,12 @@ final class TransactionCall implements Attempt.Listener {
     return attempts.getOpenAttempt();
   }
 
-  TransactionBody getBody() {
-    return body;
+  CallOptions getOptions() {
+    return options;
+  }
+
+  CallListener getListener() {
+    return listener;
   }
 
   FunctionTimer getFunctionTimer() {
@@ -339,9 +347,9 @@ final class TransactionCall implements Attempt.Listener {
   @Override
   public void handleStep(CommitStep step) {
     if (step == CommitStep.SENDING_LOCKS) {
-      body.getPhaseObserver().countAttempt();
+      options.phaseObserver().countAttempt();
     }
-    body.observeStep(step);
+    listener.handleEvent(new CallEvent.Step(step));
   }
 
   @Override
@@ -351,12 +359,12 @@ final class TransactionCall implements Attempt.Listener {
 
   @Override
   public boolean admitValue(ByteString key, int byteCount) {
-    return body.admitValue(key, byteCount);
+    return options.remoteFunction().admitValue(key, byteCount);
   }
 
   @Override
   public int computeSubjectHash(ByteString key) {
-    Principal member = body.getDelegator();
+    Principal member = options.delegator().getPrincipal();
     return !member.isMember() || Keys.isReceiptKey(key) || MemberRights.canLock(member, key)
         ? 0
         : Hashing.sipHash24().hashUnencodedChars(member.subject()).asInt() | 1;
@@ -391,7 +399,8 @@ final class TransactionCall implements Attempt.Listener {
       refuseCall(new TransactionResult.Expired(id));
     } else {
       setOperation(
-          FinalReceiptRead.startRead(context, id, body, this::finishWithReceipt, this::finishCall));
+          FinalReceiptRead.startRead(
+              context, id, listener, this::finishWithReceipt, this::finishCall));
     }
   }
 
@@ -427,14 +436,14 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   private void refuseBelowFutureWatermark() {
-    if (body.getMemberTransactionId().isEmpty()) {
+    if (!options.hasDelegator()) {
       context.resolver().invalidateClock();
       refuseCall(
           RefusalReason.UNAVAILABLE,
           "the import of an export that is dated ahead has made the ID too old; retry with a new ID");
     } else {
       // Only the member knows whether another call has used its ID.
-      body.observeFutureWatermark();
+      listener.handleEvent(new CallEvent.FutureWatermark());
       TransactionResult expired = new TransactionResult.Expired(id);
       refuseCall(expired);
     }
@@ -442,7 +451,7 @@ final class TransactionCall implements Attempt.Listener {
 
   private void recordCommitTimestamp(long timestamp) {
     context.clock().raiseCommitFloor(timestamp);
-    body.observeCommitTimestamp(timestamp);
+    listener.handleEvent(new CallEvent.CommitTimestamp(timestamp));
   }
 
   private void retryAfterFailure(AttemptFailure failure) {
@@ -623,7 +632,7 @@ final class TransactionCall implements Attempt.Listener {
     ResultValidator validator = current.findValidator(keys);
     Runnable refuse =
         () -> {
-          body.observeReadOrder(/* isValidated= */ true);
+          listener.handleEvent(new CallEvent.ReadOrder(/* isValidated= */ true));
           attempts.releaseAttempt(isDeclined);
           refuseCall(refused);
         };
@@ -691,13 +700,13 @@ final class TransactionCall implements Attempt.Listener {
   /** Ends the call as refused or expired, after seeking an aborted receipt if R9 requires one. */
   private void refuseCall(TransactionResult refused) {
     attempts.releaseAttempt(/* isDeclined= */ false);
-    if (body.keepsIdOpen()) {
+    if (options.remoteFunction().keepsIdOpen()) {
       finishCall(new TransactionResult.Unknown(id));
       return;
     }
     if (refused instanceof TransactionResult.Refused mismatch
         && mismatch.kind() == RefusalKind.VERSION_MISMATCH
-        && body.isFunctionRead(requireNonNull(mismatch.key()))) {
+        && options.remoteFunction().hasRead(requireNonNull(mismatch.key()))) {
       reportStaleRead(mismatch.key());
       return;
     }
@@ -728,12 +737,12 @@ final class TransactionCall implements Attempt.Listener {
     Consumer<TransactionResult> onNoReceipt =
         result -> {
           if (!(result instanceof TransactionResult.Unknown)) {
-            body.observeStaleRead(key);
+            listener.handleEvent(new CallEvent.StaleRead(key));
           }
           finishCall(new TransactionResult.Unknown(id));
         };
     setOperation(
-        FinalReceiptRead.startRead(context, id, body, this::finishWithReceipt, onNoReceipt));
+        FinalReceiptRead.startRead(context, id, listener, this::finishWithReceipt, onNoReceipt));
   }
 
   private void commitAbortedReceipt() {
@@ -746,7 +755,7 @@ final class TransactionCall implements Attempt.Listener {
     if (!aborted && delegation.hasSubmitted(fingerprint)) {
       finishCall(new TransactionResult.Committed(id));
     } else if (!aborted) {
-      body.observeEarlierCommit(fingerprint);
+      listener.handleEvent(new CallEvent.EarlierCommit(fingerprint));
       finishCall(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
     } else {
       finishCall(AbortedReceipts.createResult(id, fingerprint, refusal));
@@ -760,7 +769,7 @@ final class TransactionCall implements Attempt.Listener {
     if (result instanceof TransactionResult.Unknown
         && (refusal instanceof TransactionResult.Refused
             || delegation.hasUnansweredRequest()
-            || (state == CallState.NEW && !body.keepsIdOpen()))) {
+            || (state == CallState.NEW && !options.remoteFunction().keepsIdOpen()))) {
       onUnfinishedAbort.run();
     }
     setState(CallState.FINISHED);

@@ -43,11 +43,12 @@ final class ScriptedCall {
             owners.createIdOutsideShard(Keys.encodeKey(KEY)),
             /* isOnlyUse= */ true,
             TIMEOUT_MILLIS,
-            execution -> {
-              executions.add(execution);
-              readCount = 0;
-              callbacks.add("execute");
-            },
+            new CallSpec(
+                execution -> {
+                  executions.add(execution);
+                  readCount = 0;
+                  callbacks.add("execute");
+                }),
             result ->
                 callbacks.add(
                     result instanceof TransactionResult.Refused refused

@@ -39,9 +39,12 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.bulk.ChangePageRead;
 import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.bulk.StoreExport;
+import org.quorate.protocol.transaction.CallEvent;
+import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.transaction.ImportPreparation;
 import org.quorate.protocol.transaction.ImportReadiness;
+import org.quorate.protocol.transaction.ObservedContext;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.transaction.watch.KeyWatch;
@@ -181,16 +184,34 @@ public final class SimulatedClient extends SimulatedPeer {
 
   /** Starts to run {@code body}. */
   public PendingResult<TransactionResult> startTransaction(TransactionId id, TransactionBody body) {
+    return startTransaction(id, new CallSpec(body));
+  }
+
+  /** Starts to run {@code spec}, and records what its body reads and submits. */
+  public PendingResult<TransactionResult> startTransaction(TransactionId id, CallSpec spec) {
     return startCall(
         id,
-        (call, callback) ->
-            session
-                .getCoordinator()
-                .runTransaction(
-                    id,
-                    timeoutMillis,
-                    new RecordedBody(body, call, step -> stepListener.accept(step)),
-                    callback));
+        (call, callback) -> {
+          TransactionBody recordedBody =
+              context -> {
+                call.startExecution();
+                spec.body()
+                    .execute(new ObservedContext(context, call::recordReads, call::recordRequest));
+              };
+          session
+              .getCoordinator()
+              .runTransaction(
+                  id,
+                  timeoutMillis,
+                  spec.withBody(recordedBody).withAddedListener(this::reportStep),
+                  callback);
+        });
+  }
+
+  private void reportStep(CallEvent event) {
+    if (event instanceof CallEvent.Step reached) {
+      stepListener.accept(reached.step());
+    }
   }
 
   /** Starts to read a snapshot. The result is empty if the records are unavailable. */

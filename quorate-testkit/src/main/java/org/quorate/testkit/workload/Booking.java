@@ -16,7 +16,9 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Timer;
-import org.quorate.protocol.transaction.PhaseObserver;
+import org.quorate.protocol.transaction.CallEvent;
+import org.quorate.protocol.transaction.CallOptions;
+import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.protocol.transaction.commit.CommitStep;
@@ -165,13 +167,13 @@ final class Booking implements TransactionBody {
     }
   }
 
-  @Override
-  public PhaseObserver getPhaseObserver() {
-    return report.getTimer();
+  private void handleEvent(CallEvent event) {
+    if (event instanceof CallEvent.Step reached) {
+      observeStep(reached.step());
+    }
   }
 
-  @Override
-  public void observeStep(CommitStep step) {
+  private void observeStep(CommitStep step) {
     Call current = requireNonNull(call);
     if (step == CommitStep.SPANNED_EPOCHS) {
       spannedEpochs = true;
@@ -204,9 +206,12 @@ final class Booking implements TransactionBody {
     call = started;
     client.getProcess().startCall(grants);
     client.getProcess().setOnFirstLockRequest(() -> handleFirstLockRequest(started));
+    CallSpec spec =
+        new CallSpec(
+            this, CallOptions.DEFAULT.withPhaseObserver(report.getTimer()), this::handleEvent);
     client
         .getCoordinator()
-        .runTransaction(id, timeoutMillis, this, result -> finishCall(started, result));
+        .runTransaction(id, timeoutMillis, spec, result -> finishCall(started, result));
   }
 
   private void vanishNow(Client client) {

@@ -9,10 +9,10 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.TransactionId;
+import org.quorate.protocol.transaction.CallOptions;
+import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.PhaseObserver;
 import org.quorate.protocol.transaction.PhaseObserver.Phase;
-import org.quorate.protocol.transaction.TransactionBody;
-import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -36,7 +36,11 @@ class PhaseScenarioTest extends ShardedScenario {
     client.getSession().getRequester().getPolicy().setOverloaded(expected == Phase.ADMISSION);
     MessageRule requests = holdMessages(matchKind(kind).and(matchSenders(client)));
 
-    Call call = startTransaction(client, id, new ObservedTransfer());
+    CallSpec transfer =
+        new CallSpec(TransferLoad.createTransfer(KEY, otherKey, records -> {}))
+            .withOptions(CallOptions.DEFAULT.withPhaseObserver(new PhaseRecorder()));
+
+    Call call = startTransaction(client, id, transfer);
     awaitMatches(requests, 1);
 
     assertThat(phases).endsWith(expected);
@@ -47,17 +51,7 @@ class PhaseScenarioTest extends ShardedScenario {
     assertThat(attemptCount).isOne();
   }
 
-  private final class ObservedTransfer implements TransactionBody, PhaseObserver {
-    @Override
-    public void execute(TransactionContext transaction) {
-      TransferLoad.createTransfer(KEY, otherKey, records -> {}).execute(transaction);
-    }
-
-    @Override
-    public PhaseObserver getPhaseObserver() {
-      return this;
-    }
-
+  private final class PhaseRecorder implements PhaseObserver {
     @Override
     public void enterPhase(Phase phase) {
       phases.add(phase);

@@ -32,6 +32,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.VersionFloors;
+import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
@@ -254,6 +255,10 @@ abstract class Scenario {
 
   static Call startTransaction(SimulatedClient client, TransactionId id, TransactionBody body) {
     return new Call(client, id, client.startTransaction(id, body));
+  }
+
+  static Call startTransaction(SimulatedClient client, TransactionId id, CallSpec spec) {
+    return new Call(client, id, client.startTransaction(id, spec));
   }
 
   final MessageRule dropMessages(Predicate<Envelope> predicate) {

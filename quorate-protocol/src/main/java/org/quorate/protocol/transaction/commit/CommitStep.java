@@ -1,6 +1,6 @@
 package org.quorate.protocol.transaction.commit;
 
-/** A point in the commit protocol, reported to {@code TransactionBody.observeStep}. */
+/** A point in the commit protocol, reported to a call's listener. */
 public enum CommitStep {
   /** An attempt is about to send its lock requests. */
   SENDING_LOCKS,

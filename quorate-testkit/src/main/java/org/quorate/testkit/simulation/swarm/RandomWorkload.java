@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -20,6 +21,9 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.transaction.CallEvent;
+import org.quorate.protocol.transaction.CallOptions;
+import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.protocol.transaction.commit.CommitStep;
@@ -236,25 +240,28 @@ final class RandomWorkload {
       }
       CommitStep interruptedStep =
           choices.drawElement(List.of(CommitStep.SENT_LOCKS, CommitStep.SENT_NEXT_STEP));
-      return client.startTransaction(
-          id,
-          new TransactionBody() {
-            private boolean interrupted;
-
-            @Override
-            public void execute(TransactionContext context) {
-              body.execute(context);
-            }
-
-            @Override
-            public void observeStep(CommitStep step) {
-              if (step == interruptedStep && !interrupted) {
-                interrupted = true;
-                interruptClient(client);
-              }
-            }
-          });
+      return client.startTransaction(id, createInterruptedCall(client, body, interruptedStep));
     };
+  }
+
+  /** Interrupts {@code client} once, at {@code step}, unless the call only resolves its ID. */
+  private CallSpec createInterruptedCall(
+      SimulatedClient client, TransactionBody body, CommitStep step) {
+    AtomicBoolean hasExecuted = new AtomicBoolean();
+    AtomicBoolean isInterrupted = new AtomicBoolean();
+    return new CallSpec(
+        context -> {
+          hasExecuted.set(true);
+          body.execute(context);
+        },
+        CallOptions.DEFAULT,
+        event -> {
+          if (event.equals(new CallEvent.Step(step))
+              && hasExecuted.get()
+              && !isInterrupted.getAndSet(true)) {
+            interruptClient(client);
+          }
+        });
   }
 
   /** A step of an execution that a rerun has superseded does not run. */
