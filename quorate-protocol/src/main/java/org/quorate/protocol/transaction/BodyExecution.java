@@ -38,6 +38,7 @@ final class BodyExecution implements TransactionContext {
   private final TransactionCall call;
   private final PeerContext context;
   private final CallAttempts attempts;
+  private final RetryPlan retryPlan;
   private final Delegation delegation;
   private final Principal principal;
   private final Map<ByteString, Record> readRecords = new LinkedHashMap<>();
@@ -63,6 +64,7 @@ final class BodyExecution implements TransactionContext {
     this.call = call;
     this.context = context;
     this.attempts = attempts;
+    this.retryPlan = call.getRetryPlan();
     this.delegation = delegation;
     this.principal = context.environment().network().getLocalPrincipal();
     delegation.setHoldMillis(call.getFunctionTimer().getHoldMillis());
@@ -123,9 +125,7 @@ final class BodyExecution implements TransactionContext {
     commit = new RequestCommit(call, context, attempts, this, request);
 
     declaredKeys.retainAll(RequestPlanner.findGuardedKeys(request));
-    if (attempts.getReadMode() == ReadMode.SNAPSHOT) {
-      attempts.setReadMode(ReadMode.LOCKING);
-    }
+    retryPlan.recordRequest();
     if (!refuseIfForbidden(MemberRights.findViolation(principal, request))) {
       commit.start();
     }
@@ -169,7 +169,7 @@ final class BodyExecution implements TransactionContext {
   // Reads, for the body and for its commit.
 
   private void readKeys(Set<ByteString> keys, Consumer<Map<ByteString, Record>> next) {
-    if (attempts.getReadMode() == ReadMode.DELEGATED) {
+    if (retryPlan.getReadMode() == ReadMode.DELEGATED) {
       delegatedRead = new DelegatedRead(call, context, attempts, delegation, this);
       delegatedRead.start(keys, records -> compareReads(records, keys, next));
       return;
@@ -178,7 +178,7 @@ final class BodyExecution implements TransactionContext {
     if (MemberRights.hasPartialRights(principal)) {
       delegation.selectDelegate();
     }
-    Set<ByteString> staleKeys = attempts.selectStaleKeys(keys);
+    Set<ByteString> staleKeys = retryPlan.selectStaleKeys(keys);
     if (!staleKeys.isEmpty()) {
       // The locks also have to outlast the downloads of the snapshot. The delegate limits them.
       delegation.setHoldMillis(FunctionTimer.MAX_HOLD_MILLIS);
@@ -189,8 +189,8 @@ final class BodyExecution implements TransactionContext {
           attempts.getAdmission(),
           unused -> readSnapshot(keys, next),
           result -> call.handleDelegated(result, ImmutableSet.of()));
-    } else if (attempts.getReadMode() != ReadMode.LOCKING) {
-      if (attempts.getReadMode() == ReadMode.OPTIMISTIC) {
+    } else if (retryPlan.getReadMode() != ReadMode.LOCKING) {
+      if (retryPlan.getReadMode() == ReadMode.OPTIMISTIC) {
         attempts.lockReceipt();
       }
       readSnapshot(keys, next);
@@ -273,7 +273,7 @@ final class BodyExecution implements TransactionContext {
       read.limitValueBytes(LargeValues.MAX_PIECE_BYTES);
     }
     if (commit == null
-        && attempts.getReadMode() == ReadMode.OPTIMISTIC
+        && retryPlan.getReadMode() == ReadMode.OPTIMISTIC
         && !delegation.hasDiscardedExecution()) {
       // The votes of the commit check these versions.
       read.deferValidation();
@@ -329,7 +329,7 @@ final class BodyExecution implements TransactionContext {
   boolean hasDelegate() {
     return delegatedRead != null
         || delegation.mayHoldLocks()
-        || (attempts.getReadMode() == ReadMode.DELEGATED && delegation.hasSentStep());
+        || (retryPlan.getReadMode() == ReadMode.DELEGATED && delegation.hasSentStep());
   }
 
   boolean hasRequest() {
@@ -348,22 +348,13 @@ final class BodyExecution implements TransactionContext {
 
   /** Checks the reads and the request on a snapshot with {@code key}, before any new lock. */
   void retryAfterSnapshot(ByteString key) {
-    if (commit == null && Keys.isReceiptKey(key)) {
-      call.refuseCall(FailedCondition.MEMBER_RECEIPT);
-    } else if (commit == null) {
-      attempts.setReadMode(ReadMode.SNAPSHOT);
-      call.retryStep();
-    } else {
-      boolean isNewKey = !readRecords.isEmpty() && attempts.getFailedKeys().add(key);
-      commit.retryAfterSnapshot(
-          key,
-          () -> {
-            if (isNewKey) {
-              attempts.getFailedKeys().remove(key);
-            }
-            call.retryStep();
-          });
-    }
+    requireNonNull(commit)
+        .retryAfterSnapshot(
+            key,
+            () -> {
+              retryPlan.recordPassedCheck();
+              call.retryStep();
+            });
   }
 
   /** Tells a read in progress that it gets no records. */

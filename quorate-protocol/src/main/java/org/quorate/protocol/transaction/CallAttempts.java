@@ -8,7 +8,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -27,14 +26,11 @@ import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Record;
 
 /**
- * The attempts of one call, and what each passes on to the next.
+ * The attempts of one call, and the timestamps and records that each passes on to the next.
  *
  * <p>Invariant: at most one attempt is open.
  */
 final class CallAttempts {
-  /** Rivals would wait for seconds behind the read locks of a client with a longer round trip. */
-  private static final long MAX_LOCKING_ROUND_TRIP_MILLIS = 800;
-
   private final PeerContext context;
   private final TransactionId id;
   private final CallOptions options;
@@ -42,16 +38,10 @@ final class CallAttempts {
 
   private final Attempt.Listener listener;
   private final IdRenewal renewal;
-  private final RecoveryDelay recoveryDelay;
+  private final RetryPlan retryPlan;
 
   /** The latest version read of each key whose value was needed. It spares a second download. */
   private final Map<ByteString, Record> knownRecords = new HashMap<>();
-
-  /**
-   * The keys whose failed check has ended in a rerun. Later executions lock them, because a check
-   * without a lock may never find the reads of a busy key current.
-   */
-  private final Set<ByteString> failedKeys = new HashSet<>();
 
   private long deadlineMillis;
 
@@ -59,14 +49,9 @@ final class CallAttempts {
   private long maxExpiryMillis;
 
   private Admission admission;
-  private ReadMode readMode = ReadMode.LOCKING;
-  private boolean hasLargeReads;
   private long priority;
   private long abandonedNonce;
   private long snapshotTimestamp;
-
-  /** The latest failure that makes the next attempts wait for one key first. */
-  private @Nullable AttemptFailure contention;
 
   private @Nullable Attempt openAttempt;
 
@@ -75,6 +60,7 @@ final class CallAttempts {
       PeerContext context,
       TransactionId id,
       CallOptions options,
+      RetryPlan retryPlan,
       long timeoutMillis,
       Attempt.Listener listener,
       Runnable onRenewalDue) {
@@ -85,7 +71,7 @@ final class CallAttempts {
     setTimeout(timeoutMillis);
     this.listener = listener;
     this.renewal = new IdRenewal(context, onRenewalDue);
-    this.recoveryDelay = new RecoveryDelay(context);
+    this.retryPlan = retryPlan;
     this.admission = Admission.createExempt(context);
   }
 
@@ -110,12 +96,10 @@ final class CallAttempts {
   /** Sets the priority and the read mode, which need a connected client. */
   void start() {
     priority = context.clock().getTimestamp();
-    if (context.requester().getRoundTrip().getMeanMillis() > MAX_LOCKING_ROUND_TRIP_MILLIS
-        && !context.requester().hasRecentOverload()) {
-      readMode = ReadMode.OPTIMISTIC;
-    } else if (MemberRights.hasPartialRights(context.environment().network().getLocalPrincipal())) {
-      readMode = ReadMode.DELEGATED;
-    }
+    retryPlan.selectReadMode(
+        context.environment().network().getLocalPrincipal(),
+        context.requester().getRoundTrip().getMeanMillis(),
+        context.requester().hasRecentOverload());
   }
 
   @Nullable Attempt getOpenAttempt() {
@@ -129,7 +113,7 @@ final class CallAttempts {
             ByteString.copyFrom(id.toByteArray()),
             priority,
             computeExpiryMillis(),
-            recoveryDelay.getMillis(),
+            retryPlan.getRecoveryDelayMillis(),
             abandonedNonce,
             snapshotTimestamp,
             admission,
@@ -156,6 +140,7 @@ final class CallAttempts {
       return;
     }
     Attempt created = createAttempt();
+    AttemptFailure contention = retryPlan.getContention();
     LockRequest.Entry entry = contention == null ? null : findQueueEntry.apply(contention.key());
     boolean isBlocked = contention != null && contention.kind() == Kind.BLOCKED;
     Runnable step = () -> next.accept(created);
@@ -199,28 +184,7 @@ final class CallAttempts {
     }
     releaseAttempt(/* isDeclined= */ false);
     renewal.cancelTimer();
-    if (readMode != ReadMode.DELEGATED) {
-      readMode = ReadMode.SNAPSHOT;
-    }
-  }
-
-  /** Makes this client read in {@code mode}, because the records are too large for a delegate. */
-  void stopDelegatedReads(ReadMode mode) {
-    hasLargeReads = true;
-    readMode = mode;
-  }
-
-  /** Makes a delegate lock {@code key} for the rerun, with all other reads if they fit. */
-  void recordStaleRead(ByteString key) {
-    failedKeys.add(key);
-    readMode = hasLargeReads ? ReadMode.SNAPSHOT : ReadMode.DELEGATED;
-  }
-
-  /** Returns the {@code keys} of this client's snapshot that a delegate has to lock first. */
-  Set<ByteString> selectStaleKeys(Set<ByteString> keys) {
-    return hasLargeReads && readMode == ReadMode.SNAPSHOT
-        ? Sets.intersection(keys, failedKeys).immutableCopy()
-        : ImmutableSet.of();
+    retryPlan.recordDelegation();
   }
 
   /** Aborts the ID in the background, if an attempt has made it known to any owner. */
@@ -241,16 +205,8 @@ final class CallAttempts {
     return renewal;
   }
 
-  RecoveryDelay getRecoveryDelay() {
-    return recoveryDelay;
-  }
-
   Map<ByteString, Record> getKnownRecords() {
     return knownRecords;
-  }
-
-  Set<ByteString> getFailedKeys() {
-    return failedKeys;
   }
 
   Admission getAdmission() {
@@ -259,22 +215,6 @@ final class CallAttempts {
 
   void setAdmission(Admission admission) {
     this.admission = admission;
-  }
-
-  ReadMode getReadMode() {
-    return readMode;
-  }
-
-  void setReadMode(ReadMode readMode) {
-    this.readMode = readMode;
-  }
-
-  @Nullable AttemptFailure getContention() {
-    return contention;
-  }
-
-  void setContention(AttemptFailure failure) {
-    contention = failure;
   }
 
   void setSnapshotTimestamp(long snapshotTimestamp) {

@@ -96,7 +96,7 @@ final class DelegatedRead implements ResultValidator {
 
   /** Makes the member read {@code keys} itself, because they are too large for a delegate. */
   private void stopDelegatedReads(Set<ByteString> keys) {
-    attempts.stopDelegatedReads(execution.canLock(keys) ? ReadMode.LOCKING : ReadMode.SNAPSHOT);
+    call.getRetryPlan().recordLargeRead(execution.canLock(keys));
   }
 
   /** Returns whether a refusal may rest on the execution's reads. */

@@ -1,6 +1,6 @@
 package org.quorate.protocol.transaction;
 
-import org.quorate.protocol.rpc.PeerContext;
+import java.util.function.LongSupplier;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 
 /**
@@ -15,15 +15,15 @@ final class RecoveryDelay {
   /** A function gets at least 4.5 s with this delay. Its rivals wait for that long. */
   private static final int SLOW_FUNCTION_MILLIS = 1_500;
 
-  private final PeerContext context;
+  private final LongSupplier slowRoundTripMillis;
   private int doublingCount;
 
-  RecoveryDelay(PeerContext context) {
-    this.context = context;
+  RecoveryDelay(LongSupplier slowRoundTripMillis) {
+    this.slowRoundTripMillis = slowRoundTripMillis;
   }
 
   int getMillis() {
-    long baseMillis = Math.max(context.getSlowRoundTripMillis(), MIN_MILLIS);
+    long baseMillis = Math.max(slowRoundTripMillis.getAsLong(), MIN_MILLIS);
     return (int) Math.min(baseMillis << Math.min(doublingCount, MAX_DOUBLING_COUNT), MAX_MILLIS);
   }
 

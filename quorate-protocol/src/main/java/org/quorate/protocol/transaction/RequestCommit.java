@@ -38,6 +38,7 @@ final class RequestCommit {
   private final TransactionCall call;
   private final PeerContext context;
   private final CallAttempts attempts;
+  private final RetryPlan retryPlan;
   private final BodyExecution execution;
   private final TransactionRequest request;
   private final Delegator delegator;
@@ -64,6 +65,7 @@ final class RequestCommit {
     this.call = call;
     this.context = context;
     this.attempts = attempts;
+    this.retryPlan = call.getRetryPlan();
     this.execution = execution;
     this.request = request;
     this.delegator = call.getOptions().delegator();
@@ -74,7 +76,7 @@ final class RequestCommit {
             && delegator.getValueHashes().isEmpty()
             && call.getOptions().permitsStagedCommit()
             && context.isWideArea()
-            && attempts.getReadMode() != ReadMode.OPTIMISTIC
+            && retryPlan.getReadMode() != ReadMode.OPTIMISTIC
             && !request.getExpectedVersions().isEmpty()
             && RequestPlanner.countWrittenBytes(request) <= Proposals.MAX_STAGED_BYTES;
   }
@@ -82,8 +84,7 @@ final class RequestCommit {
   void start() {
     if (!readRecords.isEmpty()
         && !readRecords.keySet().containsAll(delegator.getValueHashes().keySet())) {
-      // A delegate holds only the stale keys of a large read, which a failed vote would unlock.
-      attempts.getFailedKeys().addAll(RequestPlanner.findGuardedKeys(request));
+      retryPlan.recordPartialLocks(RequestPlanner.findGuardedKeys(request));
     }
     if (locksExpectedKeys) {
       execution.getDeclaredKeys().addAll(RequestPlanner.findGuardedKeys(request));
@@ -129,17 +130,17 @@ final class RequestCommit {
     Set<ByteString> checkedKeys =
         Sets.union(
             owned.getKeys(),
-            Sets.intersection(RequestPlanner.findGuardedKeys(request), attempts.getFailedKeys()));
+            Sets.intersection(RequestPlanner.findGuardedKeys(request), retryPlan.getFailedKeys()));
     Set<ByteString> keys = execution.addReadKeys(Sets.union(findKeysToLock(), checkedKeys));
     Set<ByteString> valueKeys =
         execution.addReadKeys(
             Sets.union(RequestPlanner.findKeysToUpdateLocally(request), checkedKeys));
     Attempt attempt = attempts.getOpenAttempt();
-    boolean isOptimistic = attempts.getReadMode() == ReadMode.OPTIMISTIC;
+    boolean isOptimistic = retryPlan.getReadMode() == ReadMode.OPTIMISTIC;
     if (isOptimistic && readRecords.keySet().containsAll(keys)) {
       prepareChanges(readRecords);
     } else if (isOptimistic || (attempt != null && !canReuseLocks(attempt, keys))) {
-      attempts.setReadMode(ReadMode.LOCKING);
+      retryPlan.recordMissingLocks();
       attempts.releaseAttempt(/* isDeclined= */ false);
       lockRequest();
     } else if (attempts.holdsRecords(keys, valueKeys)) {
@@ -294,8 +295,7 @@ final class RequestCommit {
           failed, Sets.intersection(checkedKeys, records.keySet()), /* isDeclined= */ true);
     } else {
       Set<ByteString> keys = Sets.union(records.keySet(), expectedKeys).immutableCopy();
-      // Rivals need not wait for the snapshot, unless they have made an earlier one stale.
-      if (attempts.getFailedKeys().isEmpty()) {
+      if (!retryPlan.keepsLocksDuringSnapshot()) {
         attempts.releaseAttempt(/* isDeclined= */ true);
       }
       call.runStep(CallState.COMMITTING, () -> checkSnapshot(keys, this::start));

@@ -38,13 +38,12 @@ import org.quorate.protocol.wire.Record;
 /**
  * The state machine of one call that runs a transaction; see {@link CallState}. {@link
  * BodyExecution} and {@link RequestCommit} define the steps. This class retries them after a failed
- * attempt, enforces the deadline and reports the result.
+ * attempt, as its {@link RetryPlan} decides, enforces the deadline and reports the result.
  *
  * <p>A failed attempt does not rerun the body. The next one locks the same keys, and the body runs
  * again only if a record that it has read has changed.
  */
 final class TransactionCall implements Attempt.Listener {
-  private static final int MAX_BACKOFF_FACTOR = 4;
 
   /** A read, delegation, commit or abort, and the state in which it runs. */
   private record Step(CallState state, Runnable action) {}
@@ -56,6 +55,7 @@ final class TransactionCall implements Attempt.Listener {
   private final CallListener listener;
   private final PhaseTracker phases;
   private final Delegation delegation;
+  private final RetryPlan retryPlan;
   private final CallAttempts attempts;
   private final FunctionTimer functionTimer;
   private final Consumer<TransactionResult> callback;
@@ -81,14 +81,7 @@ final class TransactionCall implements Attempt.Listener {
   /** R9: true while this client created the ID and no other call of it has used the ID. */
   private boolean isOnlyUse;
 
-  private int conflictCount;
   private boolean hasUploaded;
-  private boolean hasAwaitedQuorum;
-  private boolean hasFailedValidation;
-
-  /** True in the last part of the timeout, in which only an abort is retried. */
-  private boolean isRetryDeadlineExceeded;
-
   private Timer deadlineTimer = Timer.NONE;
   private Runnable onUnfinishedAbort = () -> {};
 
@@ -113,7 +106,9 @@ final class TransactionCall implements Attempt.Listener {
             .withLookupObserver(phases::observeLookup);
     this.delegation = new Delegation(context, id, options, listener, deadlineMillis);
     this.functionTimer = new FunctionTimer(context, options.remoteFunction());
-    this.attempts = new CallAttempts(this.context, id, options, timeoutMillis, this, this::renewId);
+    this.retryPlan = new RetryPlan(context::getSlowRoundTripMillis);
+    this.attempts =
+        new CallAttempts(this.context, id, options, retryPlan, timeoutMillis, this, this::renewId);
   }
 
   /** Lets overloaded owners reject the first requests of this call. */
@@ -148,6 +143,10 @@ final class TransactionCall implements Attempt.Listener {
 
   CallListener getListener() {
     return listener;
+  }
+
+  RetryPlan getRetryPlan() {
+    return retryPlan;
   }
 
   FunctionTimer getFunctionTimer() {
@@ -204,7 +203,7 @@ final class TransactionCall implements Attempt.Listener {
     Attempt attempt = attempts.getOpenAttempt();
     if (remainingMillis > 0
         && timeoutMillis > remainingMillis
-        && !isRetryDeadlineExceeded
+        && !retryPlan.isDeadlineExceeded()
         && (attempt == null || !attempt.hasRequestedRecord())) {
       restartTimeout(timeoutMillis);
     }
@@ -322,13 +321,12 @@ final class TransactionCall implements Attempt.Listener {
             ? Keys.encodeKey(requireNonNull(refused.key()))
             : ByteString.EMPTY;
     boolean hasStaleRead = readKeys.contains(mismatchedKey);
-    if (isRetryDeadlineExceeded && (isUnknown || hasStaleRead)) {
+    if (retryPlan.isDeadlineExceeded() && (isUnknown || hasStaleRead)) {
       refuseAfterTimeout();
     } else if (isUnknown) {
       retryStep();
     } else if (hasStaleRead) {
-      conflictCount++;
-      attempts.recordStaleRead(mismatchedKey);
+      retryPlan.recordStaleRead(mismatchedKey);
       executeBody();
     } else if (result instanceof TransactionResult.Committed) {
       finishCall(result);
@@ -455,67 +453,43 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   private void retryAfterFailure(AttemptFailure failure) {
-    attempts.getRecoveryDelay().recordFailure(failure.kind());
-    if (state == CallState.ABORTING) {
-      retryAfterBackoff();
-      return;
+    RetryPlan.Progress progress =
+        execution == null
+            ? new RetryPlan.Progress(state, ImmutableSet.of(), /* hasRequest= */ false)
+            : new RetryPlan.Progress(
+                state, execution.getReadRecords().keySet(), execution.hasRequest());
+    RetryAction action = retryPlan.recordFailure(failure, progress);
+    if (action.restartsIdRenewal()) {
+      attempts.getRenewal().restartInterval();
     }
-    if (isRetryDeadlineExceeded) {
-      refuseAfterTimeout();
-      return;
-    }
-    if (state == CallState.VALIDATING) {
-      return;
-    }
-    if (failure.kind() == Kind.SHED) {
-      retryStep();
-      return;
-    }
-    attempts.getRenewal().restartInterval();
-    // Only locks guarantee progress against rivals.
-    if (failure.kind() != Kind.IDLE && attempts.getReadMode() == ReadMode.OPTIMISTIC) {
-      attempts.setReadMode(ReadMode.LOCKING);
-      if (failure.kind() == Kind.CHECK_FAILED
-          && requireNonNull(execution).getReadRecords().containsKey(failure.key())) {
-        // A snapshot would only confirm that the read is stale.
-        executeBody();
-        return;
-      }
-    }
-    switch (failure.kind()) {
-      case DENIED, BLOCKED -> retryInQueue(failure);
-      case SILENT -> retryAfterQuorum(failure.key());
-      case CHECK_FAILED, NEEDS_SNAPSHOT ->
-          requireNonNull(execution).retryAfterSnapshot(failure.key());
-      case CONFLICT -> retryAfterBackoff();
-      case IDLE -> {}
-      case QUEUE_TOO_LONG -> refuseContended(failure.key());
-      case UNAVAILABLE -> refuseUngranted();
-      case OVERLOADED -> {
+    switch (action) {
+      case RETRY_STEP, RETRY_AFTER_ADMISSION -> retryStep();
+      case RETRY_AFTER_OVERLOAD -> {
         attempts.getAdmission().recordFullOwners();
         retryStep();
       }
-      default -> retryStep();
+      case RETRY_AFTER_BACKOFF, RETRY_ABORT -> retryAfterBackoff();
+      case RETRY_IN_QUEUE -> {
+        requireNonNull(execution).getDeclaredKeys().remove(failure.key());
+        retryStep();
+      }
+      case RETRY_AFTER_QUORUM -> retryAfterQuorum(failure.key());
+      case RETRY_AFTER_SNAPSHOT -> requireNonNull(execution).retryAfterSnapshot(failure.key());
+      case RERUN_BODY -> executeBody();
+      case AWAIT_REQUEST, AWAIT_VALIDATION -> {}
+      case REFUSE_TIMED_OUT -> refuseAfterTimeout();
+      case REFUSE_CONTENDED ->
+          refuseCall(FailedCondition.createContended(failure.key().toStringUtf8()));
+      case REFUSE_UNGRANTED -> refuseUngranted();
+      case REFUSE_MEMBER_RECEIPT -> refuseCall(FailedCondition.MEMBER_RECEIPT);
     }
-  }
-
-  private void retryInQueue(AttemptFailure failure) {
-    attempts.setContention(failure);
-    requireNonNull(execution).getDeclaredKeys().remove(failure.key());
-    retryStep();
   }
 
   /**
    * Waits for a quorum of the owners of {@code key} with no open attempt, whose progress messages
-   * and overdue locks would load the healthy shards. Owners that answer that read may still be slow
-   * to grant a lock, so after a second silence the next attempt waits for the lock itself.
+   * and overdue locks would load the healthy shards.
    */
   private void retryAfterQuorum(ByteString key) {
-    if (hasAwaitedQuorum) {
-      retryInQueue(new AttemptFailure(Kind.BLOCKED, key));
-      return;
-    }
-    hasAwaitedQuorum = true;
     CommittedRead read =
         CommittedRead.verifyApplied(
             context,
@@ -530,7 +504,6 @@ final class TransactionCall implements Attempt.Listener {
     setOperation(read::close);
   }
 
-  /** The first retry is immediate, because it queues behind whichever attempt has won. */
   private void retryAfterBackoff() {
     if (pendingStep == null) {
       return;
@@ -538,8 +511,7 @@ final class TransactionCall implements Attempt.Listener {
     if (state != CallState.ABORTING) {
       setState(CallState.BACKING_OFF);
     }
-    long maxMillis =
-        context.getSlowRoundTripMillis() * Math.min(conflictCount++, MAX_BACKOFF_FACTOR) / 2;
+    long maxMillis = retryPlan.recordBackoff();
     setOperation(context.schedule(context.drawDelayMillis(maxMillis), this::retryStep));
   }
 
@@ -561,7 +533,7 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   private void stopRetrying(long reserveMillis) {
-    isRetryDeadlineExceeded = true;
+    retryPlan.recordDeadline();
     deadlineTimer =
         context.schedule(reserveMillis, () -> finishCall(new TransactionResult.Unknown(id)));
     if (state == CallState.ABORTING || delegation.awaitsResult()) {
@@ -569,7 +541,9 @@ final class TransactionCall implements Attempt.Listener {
     }
     Attempt attempt = attempts.getOpenAttempt();
     if (attempt != null) {
-      conflictCount += attempt.isBlocked() ? 1 : 0;
+      if (attempt.isBlocked()) {
+        retryPlan.recordBlockedAttempt();
+      }
       attempt.abandon(new AttemptFailure(Kind.UNAVAILABLE));
     } else {
       refuseAfterTimeout();
@@ -577,14 +551,7 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   private void refuseAfterTimeout() {
-    AttemptFailure contention = attempts.getContention();
-    if (contention != null && contention.kind() == Kind.DENIED) {
-      refuseContended(contention.key());
-    } else if (conflictCount > 0) {
-      refuseCall(RefusalReason.CONFLICT, "timeout after " + conflictCount + " contended attempts");
-    } else {
-      refuseCall(RefusalReason.UNAVAILABLE, "timeout before the transaction could commit");
-    }
+    refuseCall(retryPlan.createTimeoutRefusal(id));
   }
 
   // The result.
@@ -595,10 +562,6 @@ final class TransactionCall implements Attempt.Listener {
 
   private void refuseUngranted() {
     refuseCall(RefusalReason.UNAVAILABLE, "a quorum of owners did not grant a lock in time");
-  }
-
-  private void refuseContended(ByteString key) {
-    refuseCall(FailedCondition.createContended(key.toStringUtf8()));
   }
 
   void refuseCall(FailedCondition condition) {
@@ -640,8 +603,7 @@ final class TransactionCall implements Attempt.Listener {
       refuse.run();
       return;
     }
-    // Rivals need not wait for a validation, unless they have overtaken one.
-    boolean keepsLocks = hasFailedValidation && state != CallState.READING;
+    boolean keepsLocks = retryPlan.keepsLocksDuringValidation(state);
     endStep(CallState.VALIDATING);
     setOperation(
         validator.validateResult(
@@ -663,10 +625,9 @@ final class TransactionCall implements Attempt.Listener {
       refuseUnread();
       return;
     }
-    hasFailedValidation = true;
-    conflictCount++;
+    retryPlan.recordFailedValidation();
     attempts.releaseAttempt(/* isDeclined= */ false);
-    if (isRetryDeadlineExceeded) {
+    if (retryPlan.isDeadlineExceeded()) {
       refuseAfterTimeout();
     } else if (delegation.hasUnansweredRequest() && requireNonNull(execution).hasRequest()) {
       // The reads may still be current, so a silent delegate could commit them during a rerun.

@@ -135,7 +135,7 @@ public final class UnfinishedAborts {
       ReceiptAbort.abortSilentId(
           context,
           id,
-          new RecoveryDelay(context).getMillis(),
+          new RecoveryDelay(context::getSlowRoundTripMillis).getMillis(),
           isSettled -> finishAbort(id, shard, isSettled));
     } else {
       finishAbort(id, shard, /* isSettled= */ false);

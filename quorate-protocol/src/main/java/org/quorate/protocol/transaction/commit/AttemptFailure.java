@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
  * @param key the key that caused it; empty if no single key did
  */
 public record AttemptFailure(Kind kind, ByteString key) {
-  /** Each kind has its own next step in {@code TransactionCall}. */
+  /** Each kind has its own next step in {@code RetryPlan}. */
   public enum Kind {
     /** A possible deadlock, split votes or a timestamp that is too low or too high. */
     CONFLICT,
