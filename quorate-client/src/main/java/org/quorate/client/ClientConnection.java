@@ -168,7 +168,7 @@ final class ClientConnection {
             bootstrapAddresses,
             IdScope.fromInvite(invite),
             KeyLayout.fromGenesis(invite.getGenesis()));
-    session.getCoordinator().setRetentionMillis(retentionMillis);
+    session.getCoordinator().getIdOrigins().setRetentionMillis(retentionMillis);
     session.getCoordinator().setStagedCommitPermitted(options.usesStagedCommits());
     if (shared != null) {
       session.getRouteCache().setInterner(shared.routes()::intern);
@@ -405,14 +405,17 @@ final class ClientConnection {
             this.<Boolean>startOptionalOperation(
                 timeoutMillis,
                 (session, callback) ->
-                    session.getCoordinator().checkForeignIdExpired(id, timeoutMillis, callback)));
+                    session
+                        .getCoordinator()
+                        .getIdOrigins()
+                        .checkForeignIdExpired(id, timeoutMillis, callback)));
     if (!isExpired.orElse(true)) {
-      session.getCoordinator().checkOwnId(id);
+      session.getCoordinator().getIdOrigins().checkOwnId(id);
     }
   }
 
   boolean isForeignId(TransactionId id) {
-    return session.getCoordinator().isForeignId(id);
+    return session.getCoordinator().getIdOrigins().isForeignId(id);
   }
 
   private void checkCredential() {

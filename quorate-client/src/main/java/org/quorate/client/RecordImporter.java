@@ -41,8 +41,8 @@ import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.bulk.Batches;
 import org.quorate.protocol.bulk.ExportOrigin;
-import org.quorate.protocol.transaction.ImportPreparation;
-import org.quorate.protocol.transaction.ImportReadiness;
+import org.quorate.protocol.bulk.ImportPreparation;
+import org.quorate.protocol.bulk.ImportReadiness;
 import org.quorate.protocol.wire.Route;
 
 /**

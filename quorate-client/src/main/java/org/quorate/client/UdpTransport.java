@@ -298,7 +298,8 @@ final class UdpTransport implements ClientTransport {
   public CompletableFuture<Optional<Boolean>> startRestoreCheck(long timeoutMillis) {
     return connection.startOptionalOperation(
         timeoutMillis,
-        (session, callback) -> session.getCoordinator().checkRestored(timeoutMillis, callback));
+        (session, callback) ->
+            session.getCoordinator().getIdOrigins().checkRestored(timeoutMillis, callback));
   }
 
   @Override

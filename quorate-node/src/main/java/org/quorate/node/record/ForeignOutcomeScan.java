@@ -9,7 +9,7 @@ import org.quorate.node.replica.Replica;
 import org.quorate.node.state.Region;
 import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.transaction.ForeignIds;
+import org.quorate.protocol.transaction.origin.ForeignIds;
 import org.quorate.protocol.wire.Record;
 
 /**

@@ -11,7 +11,7 @@ import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.VersionFloors;
-import org.quorate.protocol.transaction.ForeignIds;
+import org.quorate.protocol.transaction.origin.ForeignIds;
 import org.quorate.protocol.wire.ImportReply;
 import org.quorate.protocol.wire.ImportRequest;
 import org.quorate.protocol.wire.Message;

@@ -16,7 +16,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
-import org.quorate.protocol.transaction.ForeignIds;
+import org.quorate.protocol.transaction.origin.ForeignIds;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.ObservedWriteSequences;

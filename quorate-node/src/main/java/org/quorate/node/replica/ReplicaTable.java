@@ -23,7 +23,7 @@ import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.RevivalIds;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
-import org.quorate.protocol.transaction.ForeignIds;
+import org.quorate.protocol.transaction.origin.ForeignIds;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Handoff;

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.transaction.ForeignIds;
+import org.quorate.protocol.transaction.origin.ForeignIds;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Fence;
 import org.quorate.protocol.wire.ObservedWriteSequences;

@@ -28,7 +28,7 @@ public final class AbortedReceipts {
   }
 
   /** Returns whether an aborted receipt with {@code fingerprint} stands for an expired ID. */
-  static boolean isExpired(long fingerprint) {
+  public static boolean isExpired(long fingerprint) {
     return fingerprint == EXPIRED_FINGERPRINT;
   }
 

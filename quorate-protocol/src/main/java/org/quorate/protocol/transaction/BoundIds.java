@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
@@ -25,7 +24,6 @@ final class BoundIds {
   private final PeerContext context;
   private final TransactionIdTag boundTag;
   private final TransactionIdTag portableTag;
-  private final List<TransactionIdTag> earlierTags;
   private final Map<TransactionId, Boolean> recentMarkedIds =
       new BoundedMap<>(MAX_RECENT_MARKED_ID_COUNT);
 
@@ -43,7 +41,6 @@ final class BoundIds {
         TransactionIdTag.createPortableTag(scope.getName())
             .restrictTo(principal)
             .withGenerationMark(scope);
-    earlierTags = scope.createEarlierTags(principal);
   }
 
   /** Returns a bound ID, or a portable one while too many recent IDs are open. */
@@ -96,13 +93,6 @@ final class BoundIds {
         || (id.belongsToMember()
             ? portableTag.matchesUuid(id.uuid())
             : !boundTag.matchesUuid(id.uuid()));
-  }
-
-  /** Returns whether this principal created {@code id} before an adoption. */
-  boolean hasEarlierTag(TransactionId id) {
-    return !earlierTags.isEmpty()
-        && !hasNetworkTag(id)
-        && TransactionIdTag.matchesAny(earlierTags, id.uuid());
   }
 
   /** Returns whether this principal created {@code id} in this generation of the network. */

@@ -20,9 +20,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.api.ForbiddenException;
 import org.quorate.api.Outcome;
 import org.quorate.api.RecordPage;
 import org.quorate.api.RefusalReason;
@@ -30,19 +28,15 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.GenerationMark;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
-import org.quorate.protocol.TransactionIdTag;
-import org.quorate.protocol.TransactionIdTag.TimeSource;
-import org.quorate.protocol.routing.Branches;
-import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.origin.IdOrigins;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.read.OrderedRead;
 import org.quorate.protocol.transaction.read.PageSources;
@@ -58,34 +52,28 @@ public final class Coordinator {
   /** A network in which no node answers for this long counts as unreachable. */
   private static final long CONNECT_TIMEOUT_MILLIS = 8_000;
 
-  /** Spares a UUID library's clock a wait. A revival follows its loss by more than this. */
-  private static final long MAX_FOREIGN_ID_LEAD_MILLIS = 5_000;
-
   private final PeerContext context;
-  private final IdScope idScope;
   private final BoundIds ids;
-  private final ForeignIds foreignIds;
+  private final IdOrigins origins;
   private final Map<TransactionId, TransactionCall> firstCalls = new HashMap<>();
   private final UnfinishedAborts unfinishedAborts;
   private final WatchRegistry watches;
   private final PageSources pageSources;
   private boolean isExemptFromShedding;
   private boolean permitsStagedCommit = true;
-  private long retentionMillis = Long.MAX_VALUE;
 
   /** Creates a coordinator with no call in progress. */
   public Coordinator(PeerContext context, IdScope idScope) {
     this.context = context;
-    this.idScope = idScope;
     this.pageSources = new PageSources(context);
     this.watches = new WatchRegistry(context.routes().getLayout());
     this.ids = new BoundIds(context, idScope);
-    this.foreignIds = new ForeignIds(idScope);
-    this.unfinishedAborts = new UnfinishedAborts(context, this::checkOrigin);
+    this.origins = new IdOrigins(context, idScope, ids::hasNetworkTag);
+    this.unfinishedAborts = new UnfinishedAborts(context, origins::checkOrigin);
   }
 
-  IdScope getIdScope() {
-    return idScope;
+  public IdOrigins getIdOrigins() {
+    return origins;
   }
 
   public WatchRegistry getWatches() {
@@ -103,11 +91,6 @@ public final class Coordinator {
   /** Sets whether later calls may use staged commits, as they do by default. */
   public void setStagedCommitPermitted(boolean isPermitted) {
     permitsStagedCommit = isPermitted;
-  }
-
-  /** Makes this coordinator expire the foreign IDs that are older than {@code retentionMillis}. */
-  public void setRetentionMillis(long retentionMillis) {
-    this.retentionMillis = retentionMillis;
   }
 
   /** Returns the unknown IDs that this coordinator will abort, with the milliseconds until then. */
@@ -254,8 +237,8 @@ public final class Coordinator {
    */
   public void runTransaction(
       TransactionId id, long timeoutMillis, CallSpec spec, Consumer<TransactionResult> callback) {
-    if (isForeignId(id)) {
-      checkForeignIdExpired(
+    if (origins.isForeignId(id)) {
+      origins.checkForeignIdExpired(
           id,
           timeoutMillis,
           isExpired ->
@@ -263,16 +246,15 @@ public final class Coordinator {
                   Boolean.TRUE.equals(isExpired)
                       ? new TransactionResult.Expired(id)
                       : new TransactionResult.Unknown(id)));
-    } else if (ids.hasEarlierTag(id)) {
+    } else if (origins.hasEarlierTag(id)) {
       readFinalResult(id, timeoutMillis, spec, callback);
     } else if (!ids.mayCommit(id)) {
       commitOrResolve(id, timeoutMillis, spec, callback);
-    } else if (ids.hasNetworkTag(id)
-        && TransactionIdTag.getTimeSource(id.uuid()) == TimeSource.NETWORK) {
+    } else if (origins.isCurrentId(id)) {
       startCall(id, timeoutMillis, spec, callback);
     } else {
       unfinishedAborts.removeId(id);
-      checkOrigin(
+      origins.checkOrigin(
           id,
           timeoutMillis,
           result -> {
@@ -334,17 +316,11 @@ public final class Coordinator {
         timeoutMillis,
         isConnected -> {
           long remainingMillis = Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
-          long leadMillis =
-              id.getCreationMillis()
-                  - context.clock().getIdMillis()
-                  - (ids.hasNetworkTag(id) ? 0 : MAX_FOREIGN_ID_LEAD_MILLIS);
-          String cause =
-              ids.hasNetworkTag(id)
-                  ? "was created before any node told the time, by a clock that is ahead"
-                  : "is dated ahead of network time by the clock that created it";
+          long leadMillis = origins.computeLeadMillis(id);
+          String cause = origins.describeWrongDate(id);
           if (!isConnected) {
             startCall(id, /* timeoutMillis= */ 0, createResolution(spec), callback);
-          } else if (precedesRetentionPeriod(id)) {
+          } else if (origins.precedesRetentionPeriod(id)) {
             startResolution(id, remainingMillis, spec, cause, callback);
           } else if (leadMillis <= 0) {
             commitOrResolve(id, remainingMillis, spec, callback);
@@ -375,7 +351,7 @@ public final class Coordinator {
         (isAborted, fingerprint) -> {
           if (isAborted) {
             onResult.accept(
-                expireUnverifiedAbort(
+                origins.expireUnverifiedAbort(
                     id, AbortedReceipts.createResult(id, fingerprint, /* refusal= */ null)));
           } else {
             listener.handleEvent(new CallEvent.EarlierCommit(fingerprint));
@@ -387,49 +363,6 @@ public final class Coordinator {
         ImmutableList.of(),
         () -> read[0] = FinalReceiptRead.startRead(context, id, listener, onReceipt, onResult),
         () -> read[0].cancel());
-  }
-
-  /**
-   * Passes whether an adoption or an import has expired {@code id}, which this member has not
-   * created, or null if a quorum is unavailable. A member may not read the receipt of another
-   * member's ID.
-   */
-  public void checkForeignIdExpired(
-      TransactionId id, long timeoutMillis, Consumer<@Nullable Boolean> callback) {
-    if (id.belongsToMember() && idScope.isAdopted()) {
-      callback.accept(true);
-    } else if (id.belongsToMember()) {
-      checkRestored(timeoutMillis, callback);
-    } else {
-      new RestoreMark(context, timeoutMillis, () -> callback.accept(null))
-          .checkImported(id, foreignIds, callback::accept);
-    }
-  }
-
-  /** Passes the remaining timeout to {@code onPermitted}, or else a result to {@code callback}. */
-  private void checkOrigin(
-      TransactionId id,
-      long timeoutMillis,
-      Consumer<TransactionResult> callback,
-      LongConsumer onPermitted) {
-    // Only the owners can tell a member's ID of this network from another's, by their watermark.
-    if (ids.hasNetworkTag(id) || id.belongsToMember()) {
-      onPermitted.accept(timeoutMillis);
-      return;
-    }
-    RestoreMark mark =
-        new RestoreMark(
-            context, timeoutMillis, () -> callback.accept(new TransactionResult.Unknown(id)));
-    mark.checkImported(
-        id,
-        foreignIds,
-        isImported -> {
-          if (isImported) {
-            callback.accept(new TransactionResult.Expired(id));
-          } else {
-            onPermitted.accept(mark.getRemainingMillis());
-          }
-        });
   }
 
   private void startCall(
@@ -448,7 +381,7 @@ public final class Coordinator {
               deadlineMillis - context.getMonotonicMillis(),
               () -> {
                 watched.observeResult(result);
-                callback.accept(expireUnverifiedAbort(id, result));
+                callback.accept(origins.expireUnverifiedAbort(id, result));
               });
         };
     TransactionCall call =
@@ -467,16 +400,12 @@ public final class Coordinator {
         timeoutMillis,
         isConnected -> {
           // Before its first request, an ID that is too old to lock can still be refused.
-          if (isConnected
-              && isFirstUse
-              && firstCalls.containsKey(id)
-              && TransactionIdTag.getTimeSource(id.uuid()) == TimeSource.LOCAL
-              && id.getCreationMillis() < context.clock().getIdFloorMillis()) {
-            onResult.accept(
-                new TransactionResult.Refused(
-                    id,
-                    RefusalReason.UNAVAILABLE,
-                    "the ID was created before any node told the time, and an import or a slow local clock has made it too old"));
+          TransactionResult refusal =
+              isConnected && isFirstUse && firstCalls.containsKey(id)
+                  ? origins.findOutdatedIdRefusal(id)
+                  : null;
+          if (refusal != null) {
+            onResult.accept(refusal);
           } else {
             call.start(isConnected);
           }
@@ -488,53 +417,6 @@ public final class Coordinator {
     return permitsStagedCommit
         ? observed
         : observed.withOptions(spec.options().withStagedCommit(false));
-  }
-
-  private TransactionResult expireUnverifiedAbort(TransactionId id, TransactionResult result) {
-    return result instanceof TransactionResult.Refused && mayBeAbortedWrongly(id)
-        ? new TransactionResult.Expired(id)
-        : result;
-  }
-
-  /**
-   * Returns whether {@code id} may have committed in another network or generation, although this
-   * one has aborted it for its age, or for an administrator or a timer, which cannot check a
-   * member's tag (R9).
-   */
-  private boolean mayBeAbortedWrongly(TransactionId id) {
-    if (precedesRetentionPeriod(id)) {
-      return true;
-    }
-    if (!id.belongsToMember() || ids.hasNetworkTag(id)) {
-      return false;
-    }
-    ByteString receiptKey = Keys.getReceiptKey(ByteString.copyFrom(id.toByteArray()));
-    ShardRoute route = context.routes().findRoute(Keys.computePosition(receiptKey));
-    if (route == null) {
-      return false;
-    }
-    // The owners let nobody abort an ID from before the adoption, so its receipt is older.
-    boolean followsAdoption = id.getCreationMillis() >= Branches.getAdoptionMillis(route.wire());
-    if (ids.hasEarlierTag(id)) {
-      return followsAdoption;
-    }
-    return id.getCreationMillis() < route.wire().getImportWatermarkMillis()
-        || (followsAdoption
-            && idScope.isAdopted()
-            && !new GenerationMark(idScope).matchesUuid(id.uuid()));
-  }
-
-  /** The owners have no watermark that expires such an ID until their network is that old. */
-  private boolean precedesRetentionPeriod(TransactionId id) {
-    return context.clock().isSynchronized()
-        && context.clock().getMillis() - id.getCreationMillis() > retentionMillis
-        && foreignIds.containsId(ByteString.copyFrom(id.toByteArray()));
-  }
-
-  /** Passes whether an export was ever imported, or null if a quorum is unavailable. */
-  public void checkRestored(long timeoutMillis, Consumer<@Nullable Boolean> callback) {
-    new RestoreMark(context, timeoutMillis, () -> callback.accept(null))
-        .checkRestored(callback::accept);
   }
 
   /** Commits {@code request}. Only a mismatch of its own expected versions is a conflict. */
@@ -551,34 +433,9 @@ public final class Coordinator {
     return ids.createDelegateId(memberId);
   }
 
-  /**
-   * Checks that the owners let this client commit or resolve {@code id}. Thread-safe.
-   *
-   * @throws ForbiddenException if the client is a member, which has not created {@code id}
-   */
-  public void checkOwnId(TransactionId id) {
-    if (isForeignId(id)) {
-      throw new ForbiddenException(
-          "transaction ID "
-              + id
-              + " was not created with this member's invite; create IDs with it, as in \"quorate new-id --invite FILE\"",
-          /* key= */ null);
-    }
-  }
-
-  /**
-   * Returns whether this client is a member that has not created {@code id} in this network.
-   * Thread-safe.
-   */
-  public boolean isForeignId(TransactionId id) {
-    return context.environment().network().getLocalPrincipal().isMember()
-        && !ids.hasNetworkTag(id)
-        && !ids.hasEarlierTag(id);
-  }
-
   /** Passes the final outcome of {@code id}, first committing an aborted receipt if it has none. */
   public void resolveOutcome(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
-    if ((isForeignId(id) && id.belongsToMember()) || ids.hasEarlierTag(id)) {
+    if ((origins.isForeignId(id) && id.belongsToMember()) || origins.hasEarlierTag(id)) {
       runTransaction(
           id,
           timeoutMillis,
@@ -586,12 +443,12 @@ public final class Coordinator {
           result -> callback.accept(getOutcome(result)));
       return;
     }
-    checkOrigin(
+    origins.checkOrigin(
         id,
         timeoutMillis,
         result -> callback.accept(getOutcome(result)),
         remainingMillis -> {
-          if (isForeignId(id)) {
+          if (origins.isForeignId(id)) {
             peekDecidedOutcome(
                 id, remainingMillis, callback, () -> callback.accept(Outcome.UNKNOWN));
           } else {
@@ -600,8 +457,8 @@ public final class Coordinator {
         });
   }
 
-  /** Resolves {@code id} as an ID of this network. */
-  void abortId(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
+  /** Resolves {@code id} as an ID of this network, with no check of its origin. */
+  public void abortId(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
     WatchedCall watched = new WatchedCall(watches);
     TransactionCall call =
         new TransactionCall(
@@ -612,7 +469,7 @@ public final class Coordinator {
             configureCall(new CallSpec(TransactionContext::cancel), watched),
             result -> {
               watched.observeResult(result);
-              callback.accept(getOutcome(expireUnverifiedAbort(id, result)));
+              callback.accept(getOutcome(origins.expireUnverifiedAbort(id, result)));
             });
     connect(ImmutableList.of(), timeoutMillis, call::start);
   }
@@ -653,7 +510,7 @@ public final class Coordinator {
       BiFunction<ByteString, Consumer<@Nullable Record>, CommittedRead> starter,
       Consumer<Outcome> callback,
       Runnable onUnavailable) {
-    if (isForeignId(id) && id.belongsToMember()) {
+    if (origins.isForeignId(id) && id.belongsToMember()) {
       callback.accept(Outcome.UNKNOWN);
       return;
     }
@@ -670,7 +527,7 @@ public final class Coordinator {
               } else if (Records.parseReceipt(receipt).getAborted()) {
                 long fingerprint = Records.parseReceipt(receipt).getRequestFingerprint();
                 callback.accept(
-                    AbortedReceipts.isExpired(fingerprint) || mayBeAbortedWrongly(id)
+                    AbortedReceipts.isExpired(fingerprint) || origins.mayBeAbortedWrongly(id)
                         ? Outcome.EXPIRED
                         : Outcome.ABORTED);
               } else {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -56,6 +55,7 @@ final class TransactionCall implements Attempt.Listener {
   private final PhaseTracker phases;
   private final Delegation delegation;
   private final RetryPlan retryPlan;
+  private final ExpiryPolicy expiryPolicy;
   private final CallAttempts attempts;
   private final FunctionTimer functionTimer;
   private final Consumer<TransactionResult> callback;
@@ -105,6 +105,7 @@ final class TransactionCall implements Attempt.Listener {
             .withEpochObserver(new EpochSpanObserver(listener)::observeEpoch)
             .withLookupObserver(phases::observeLookup);
     this.delegation = new Delegation(context, id, options, listener, deadlineMillis);
+    this.expiryPolicy = new ExpiryPolicy(this.context, id, spec, delegation);
     this.functionTimer = new FunctionTimer(context, options.remoteFunction());
     this.retryPlan = new RetryPlan(context::getSlowRoundTripMillis);
     this.attempts =
@@ -335,10 +336,8 @@ final class TransactionCall implements Attempt.Listener {
             || refused.reason() == RefusalReason.FORBIDDEN)) {
       // A delegate compares all reads only before it reports a guard.
       refuseAfterValidation(refused, ImmutableSet.of(), /* isDeclined= */ false);
-    } else if (isNewIdBelowFutureWatermark() && delegation.isBelowFutureWatermark()) {
-      refuseBelowFutureWatermark();
     } else {
-      refuseCall(result);
+      refuseCall(expiryPolicy.judgeDelegatedResult(result, isOnlyCoordinator()));
     }
   }
 
@@ -390,11 +389,9 @@ final class TransactionCall implements Attempt.Listener {
       finishCall(new TransactionResult.Expired(id));
     } else if (failure.kind() != Kind.EXPIRED) {
       retryAfterFailure(failure);
-    } else if (state != CallState.ABORTING && isNewIdBelowFutureWatermark()) {
-      refuseBelowFutureWatermark();
     } else if (state != CallState.ABORTING) {
       // The vote may be from a record's owner, which does not know whether the ID has committed.
-      refuseCall(new TransactionResult.Expired(id));
+      refuseCall(expiryPolicy.judgeExpiredVote(isOnlyCoordinator()));
     } else {
       setOperation(
           FinalReceiptRead.startRead(
@@ -420,31 +417,9 @@ final class TransactionCall implements Attempt.Listener {
     setOperation(read::close);
   }
 
-  /**
-   * Returns whether no other call has used the ID, so that it has not committed, and an import has
-   * expired IDs that this client would still create.
-   */
-  private boolean isNewIdBelowFutureWatermark() {
-    return isOnlyUse
-        && !delegation.hasUnansweredRequest()
-        && (delegation.isBelowFutureWatermark()
-            || Iterables.any(
-                context.routes().getRoutes(),
-                route -> route.wire().getImportWatermarkMillis() > context.clock().getMillis()));
-  }
-
-  private void refuseBelowFutureWatermark() {
-    if (!options.hasDelegator()) {
-      context.resolver().invalidateClock();
-      refuseCall(
-          RefusalReason.UNAVAILABLE,
-          "the import of an export that is dated ahead has made the ID too old; retry with a new ID");
-    } else {
-      // Only the member knows whether another call has used its ID.
-      listener.handleEvent(new CallEvent.FutureWatermark());
-      TransactionResult expired = new TransactionResult.Expired(id);
-      refuseCall(expired);
-    }
+  /** R9: returns whether no other call, and no delegate of this one, can commit the ID. */
+  private boolean isOnlyCoordinator() {
+    return isOnlyUse && !delegation.hasUnansweredRequest();
   }
 
   private void recordCommitTimestamp(long timestamp) {
@@ -671,7 +646,7 @@ final class TransactionCall implements Attempt.Listener {
       reportStaleRead(mismatch.key());
       return;
     }
-    if (isOnlyUse && !delegation.hasUnansweredRequest()) {
+    if (isOnlyCoordinator()) {
       // R11: owners that are overloaded or unreachable get no more work.
       if (refused instanceof TransactionResult.Refused result
           && result.reason() != RefusalReason.UNAVAILABLE) {

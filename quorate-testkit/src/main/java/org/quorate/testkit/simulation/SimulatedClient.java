@@ -38,12 +38,12 @@ import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.bulk.ChangePageRead;
 import org.quorate.protocol.bulk.ExportOrigin;
+import org.quorate.protocol.bulk.ImportPreparation;
+import org.quorate.protocol.bulk.ImportReadiness;
 import org.quorate.protocol.bulk.StoreExport;
 import org.quorate.protocol.transaction.CallEvent;
 import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.ClientSession;
-import org.quorate.protocol.transaction.ImportPreparation;
-import org.quorate.protocol.transaction.ImportReadiness;
 import org.quorate.protocol.transaction.ObservedContext;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.commit.CommitStep;
@@ -82,6 +82,7 @@ public final class SimulatedClient extends SimulatedPeer {
                     cluster.getSettings().getLayout()));
     session
         .getCoordinator()
+        .getIdOrigins()
         .setRetentionMillis(cluster.getSettings().genesis().getRetentionMillis());
   }
 

@@ -21,7 +21,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.TransactionIdTag.TimeSource;
-import org.quorate.protocol.transaction.ImportReadiness;
+import org.quorate.protocol.bulk.ImportReadiness;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** An import expires the IDs that may be older than it, and no others. */

@@ -28,7 +28,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.IdScope;
-import org.quorate.protocol.transaction.ImportPreparation;
+import org.quorate.protocol.bulk.ImportPreparation;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;

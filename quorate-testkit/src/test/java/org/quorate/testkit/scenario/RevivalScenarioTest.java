@@ -23,7 +23,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.TransactionIdTag.TimeSource;
-import org.quorate.protocol.transaction.ImportReadiness;
+import org.quorate.protocol.bulk.ImportReadiness;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.CommitListRequest;

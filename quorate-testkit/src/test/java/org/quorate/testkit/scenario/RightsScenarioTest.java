@@ -372,7 +372,8 @@ final class RightsScenarioTest extends MemberScenario {
     SimulatedClient ada = addMember("ada");
     TransactionId id = ada.createTransactionId();
 
-    assertThatThrownBy(() -> addMember("bob").getSession().getCoordinator().checkOwnId(id))
+    assertThatThrownBy(
+            () -> addMember("bob").getSession().getCoordinator().getIdOrigins().checkOwnId(id))
         .isInstanceOf(ForbiddenException.class);
     assertRefused(
         startCommit(addClient(), id, createPayment(20, 20).build()), RefusalReason.ABORTED);

@@ -21,7 +21,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.TransactionIdTag;
-import org.quorate.protocol.transaction.ImportReadiness;
+import org.quorate.protocol.bulk.ImportReadiness;
 import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;

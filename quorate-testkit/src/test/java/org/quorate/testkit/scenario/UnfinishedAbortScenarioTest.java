@@ -14,8 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.TransactionIdTag;
-import org.quorate.protocol.transaction.ImportPreparation;
-import org.quorate.protocol.transaction.ImportReadiness;
+import org.quorate.protocol.bulk.ImportPreparation;
+import org.quorate.protocol.bulk.ImportReadiness;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 

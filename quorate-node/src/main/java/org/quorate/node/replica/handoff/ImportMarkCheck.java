@@ -2,7 +2,7 @@ package org.quorate.node.replica.handoff;
 
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
-import org.quorate.protocol.transaction.RestoreMark;
+import org.quorate.protocol.transaction.origin.RestoreMark;
 
 /**
  * Reads the {@link RestoreMark} for a shard whose route has no import watermark, as after an

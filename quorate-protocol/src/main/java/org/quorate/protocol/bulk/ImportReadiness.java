@@ -1,4 +1,4 @@
-package org.quorate.protocol.transaction;
+package org.quorate.protocol.bulk;
 
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;

@@ -1,4 +1,4 @@
-package org.quorate.protocol.transaction;
+package org.quorate.protocol.bulk;
 
 import java.util.HashMap;
 import java.util.List;

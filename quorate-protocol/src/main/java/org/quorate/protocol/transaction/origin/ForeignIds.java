@@ -1,4 +1,4 @@
-package org.quorate.protocol.transaction;
+package org.quorate.protocol.transaction.origin;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -9,6 +9,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.TransactionIdTag.TimeSource;
+import org.quorate.protocol.transaction.AbortedReceipts;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 

@@ -1,4 +1,4 @@
-package org.quorate.protocol.transaction;
+package org.quorate.protocol.bulk;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.quorate.protocol.rpc.BootstrapResolver;
 import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.transaction.Coordinator;
+import org.quorate.protocol.transaction.origin.RestoreMark;
 import org.quorate.protocol.wire.ImportRequest;
 import org.quorate.protocol.wire.Route;
 
@@ -70,7 +73,7 @@ public final class ImportPreparation {
   /** In an adopted generation, every foreign outcome is from before the adoption. */
   private ImportRequest.Builder createCheckRequest() {
     return ImportRequest.newBuilder()
-        .setChecksForeignOutcomes(!coordinator.getIdScope().isAdopted());
+        .setChecksForeignOutcomes(!coordinator.getIdOrigins().isAdopted());
   }
 
   /**

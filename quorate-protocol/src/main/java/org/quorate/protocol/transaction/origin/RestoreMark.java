@@ -1,4 +1,4 @@
-package org.quorate.protocol.transaction;
+package org.quorate.protocol.transaction.origin;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
@@ -11,6 +11,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.read.SnapshotRead;
 import org.quorate.protocol.wire.Record;
@@ -43,7 +44,7 @@ public final class RestoreMark {
   }
 
   /** Writes the mark, and runs {@code onApplied} once every quorum read finds it. */
-  void writeMark(Coordinator coordinator, Runnable onApplied) {
+  public void writeMark(Coordinator coordinator, Runnable onApplied) {
     coordinator.abortId(
         MARK_ID,
         getRemainingMillis(),
