@@ -46,6 +46,7 @@ Each file records one design decision: the problem, every option with its number
 - [Failure detection, choice of owners, and the number of shards](owners.md)
 - [Fault tolerance under `leave` and disk limits](fault-tolerance.md)
 - [Zones and volunteers](zones.md)
+- [The status and stale routes in large networks](large-networks.md)
 - [Several cores](several-cores.md)
 - [Handoff and restart](handoff.md)
 - [Restored nodes](restart.md)

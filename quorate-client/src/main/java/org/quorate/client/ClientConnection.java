@@ -174,6 +174,7 @@ final class ClientConnection {
       session.getRouteCache().setInterner(shared.routes()::intern);
     }
     savedRoutes.forEach(session.getRouteCache()::addRoute);
+    session.getRouteCache().markRoutesUnconfirmed();
     RejectionMonitor rejections =
         new RejectionMonitor(
             invite.getPrincipal(), scheduler, session.getContext().clock(), this::failSession);

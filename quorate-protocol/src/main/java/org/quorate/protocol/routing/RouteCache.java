@@ -8,6 +8,7 @@ import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,6 +69,9 @@ public final class RouteCache {
   private int maxDepth;
   private long maxGeneration;
   private final KeyLayout layout;
+
+  /** The routes from an earlier process that no call has used yet. Only ever shrinks. */
+  private final Set<ShardRoute> unconfirmedRoutes = new HashSet<>();
 
   /** Creates a cache that is asked for positions, or for keys in no partition. */
   public RouteCache() {
@@ -399,6 +403,16 @@ public final class RouteCache {
       position = Shards.getEnd(route.getShard());
     }
     return true;
+  }
+
+  /** Makes the first use of each cached route request the current one too. */
+  public void markRoutesUnconfirmed() {
+    unconfirmedRoutes.addAll(getRoutes());
+  }
+
+  /** Returns true once for each route that {@link #markRoutesUnconfirmed} has marked. */
+  public boolean removeUnconfirmedMark(ShardRoute route) {
+    return !unconfirmedRoutes.isEmpty() && unconfirmedRoutes.remove(route);
   }
 
   /** Returns the number of cached routes. */

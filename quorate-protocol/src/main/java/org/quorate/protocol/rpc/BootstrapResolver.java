@@ -151,7 +151,8 @@ public final class BootstrapResolver implements RouteResolver {
     RouteRequest.Builder request = RouteRequest.newBuilder();
     for (String key : Iterables.limit(keys, MAX_TARGET_COUNT)) {
       long position = routes.computePosition(ByteString.copyFromUtf8(key));
-      if (routes.findRoute(position) == null) {
+      ShardRoute cached = routes.findRoute(position);
+      if (cached == null || routes.removeUnconfirmedMark(cached)) {
         request.addTargets(createTarget(position, 0));
       }
     }

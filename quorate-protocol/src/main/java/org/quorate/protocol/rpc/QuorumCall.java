@@ -516,6 +516,9 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
       }
       if (!onlyRerouted && (route == null || isRouteInDoubt(target, route))) {
         lookUpRoute(target, route);
+      } else if (route != null && context.routes().removeUnconfirmedMark(route)) {
+        // With epoch 0, a node answers from its cache and runs no lookup for a current route.
+        context.resolver().resolveRoute(target.position, /* knownEpoch= */ 0, this::sendRerouted);
       }
       if (route == null || (onlyRerouted && route == target.route)) {
         continue;

@@ -8,8 +8,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.Envelope;
 
 /** No owner in the cached routes of a client answers it, so none sends it a newer route. */
 class StaleRouteScenarioTest extends Scenario {
@@ -31,6 +36,29 @@ class StaleRouteScenarioTest extends Scenario {
     keys.subList(0, 32).forEach(key -> request.put(key, "y"));
 
     assertCommitted(startCommit(client, request.build()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstUseOfStoredRouteRequestsCurrentOne(boolean passesKeyWithId) {
+    startCluster(3);
+    Route stored = getRoute();
+    replaceAllNodes();
+    cluster.setBootstrapNodes(cluster.getRunningNodes());
+    SimulatedClient client = cluster.addClient();
+    client.getSession().getRouteCache().addRoute(stored);
+    client.getSession().getRouteCache().markRoutesUnconfirmed();
+    List<Envelope> staleRequests =
+        watchMessages(
+            Messages.matchSenders(client)
+                .and(Messages.matchRecipients(nodeA))
+                .and(envelope -> !envelope.message().hasRouteRequest()));
+
+    TransactionId id =
+        client.createTransactionIdForKeys(passesKeyWithId ? List.of(KEY) : List.of());
+    assertCommitted(startCommit(client, id, createCheckedPut("9")));
+
+    assertThat(staleRequests).hasSize(passesKeyWithId ? 0 : 1);
   }
 
   /** Such a client retransmits its route request only once before its read stalls. */
