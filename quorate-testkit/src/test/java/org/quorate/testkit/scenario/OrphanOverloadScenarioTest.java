@@ -110,11 +110,7 @@ class OrphanOverloadScenarioTest extends Scenario {
     SimulatedNode fastOwner = cluster.getNodes().get(1);
 
     startCommit(writer, createPutOfOrphanKey(ORPHAN_COUNT - 1));
-    awaitMessage(
-        Messages.matchVote(Vote.Kind.GRANTED)
-            .and(Messages.matchSenders(fastOwner))
-            .and(Messages.matchRecipients(writer))
-            .and(Messages.matchVote(Vote.Kind.WAITING).negate()));
+    awaitMessage(Messages.CHANGE.and(Messages.matchSenders(writer)));
 
     long lockedKeyCount =
         IntStream.range(0, ORPHAN_COUNT)
