@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.TransactionRequest;
+import org.quorate.client.ClientOptions;
+import org.quorate.client.QuorateClient;
+import org.quorate.client.RecordClient;
+import org.quorate.client.http.QuorateHttpClient;
 import org.quorate.testcluster.TestCluster;
 import org.quorate.testkit.cluster.ClusterLayout;
 
@@ -94,6 +100,43 @@ class ClusterEndToEndTest {
         watch.destroyForcibly();
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientAndGatewayStageCommitsUnlessDisabled(boolean isStaged) throws Exception {
+    try (TestCluster cluster = TestCluster.start(1)) {
+      String invite = cluster.getInvite().encode();
+      ProcessBuilder builder =
+          new ProcessBuilder(launcher.toString(), "gateway", "--listen=127.0.0.1:0");
+      if (!isStaged) {
+        builder.command().add("--no-staged-commits");
+      }
+      builder.environment().put("QUORATE_INVITE", invite);
+      Process gateway = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+      processes.add(gateway);
+      URI uri = URI.create(gateway.inputReader().readLine());
+      QuorateClient udp = cluster.connectClient(ClientOptions.DEFAULT.withStagedCommits(isStaged));
+
+      try (QuorateHttpClient http = QuorateHttpClient.connect(List.of(uri), invite)) {
+        for (RecordClient client : List.of(udp, http)) {
+          long earlierCount = countStagedProposals(udp);
+          TransactionRequest put = TransactionRequest.newBuilder().put("drill", "lent").build();
+
+          assertThat(client.commit(client.createTransactionId(), put).isCommitted()).isTrue();
+          assertThat(countStagedProposals(udp) > earlierCount).isEqualTo(isStaged);
+        }
+      }
+    }
+  }
+
+  private static long countStagedProposals(QuorateClient client) {
+    return client
+        .getNetworkStatus()
+        .nodes()
+        .get(0)
+        .reply()
+        .getCountersOrDefault("staged_proposals", 0);
   }
 
   @ParameterizedTest

@@ -385,7 +385,11 @@ final class OpenAttempt implements Recovery.Listener {
     RegisterReply reply =
         owner.getAcceptor().updateRegister(replica, row, attemptId, ballot, proposal);
     hasAccepted |= reply.getKind() == RegisterReply.Kind.ACCEPTED;
+    boolean hadStaged = hasStaged;
     hasStaged = reply.getRegister().getAccepted().hasStaged();
+    if (hasStaged && !hadStaged) {
+      peer.countEvent("staged_proposals");
+    }
     context.store().sync(() -> publishReply(replica, proposal, reply, onReply));
   }
 

@@ -13,12 +13,14 @@ import org.quorate.node.state.ReadMarks;
 import org.quorate.node.state.RowStore;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
@@ -73,6 +75,11 @@ public record OwnerContext(
   public static ByteString toReceiptKey(ByteString transactionId) {
     TransactionId.fromByteArray(transactionId.toByteArray());
     return Keys.getReceiptKey(transactionId);
+  }
+
+  /** Sends {@code reply} to {@code request} once all earlier writes of the store are durable. */
+  public void replyAfterSync(Peer sender, Message request, Message.Builder reply) {
+    store.sync(() -> peer.sendReply(sender, request, reply));
   }
 
   /** Returns the decision of an attempt if a record's {@code row} or the cache shows it. */

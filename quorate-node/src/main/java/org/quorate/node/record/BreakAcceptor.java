@@ -89,13 +89,7 @@ final class BreakAcceptor {
     if (!LockBreaks.hasValue(requested) && lock != null && mayBeStaged(lock.getChange())) {
       reply.setWrite(lock.encodeForMerge());
     }
-    context
-        .store()
-        .sync(
-            () ->
-                context
-                    .peer()
-                    .sendReply(sender, message, Message.newBuilder().setBreakReply(reply)));
+    context.replyAfterSync(sender, message, Message.newBuilder().setBreakReply(reply));
   }
 
   /** Takes charge of the registers of a record's {@code row} after a merge or an activation. */

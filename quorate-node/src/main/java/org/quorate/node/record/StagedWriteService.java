@@ -64,13 +64,7 @@ final class StagedWriteService {
               replica.getRoute().wire(), request.getWrite().getLockOrigin().getEpoch()));
       describeWrite(context.rows().getRow(key, position), request, reply);
     }
-    context
-        .store()
-        .sync(
-            () ->
-                context
-                    .peer()
-                    .sendReply(sender, message, Message.newBuilder().setStagedWriteReply(reply)));
+    context.replyAfterSync(sender, message, Message.newBuilder().setStagedWriteReply(reply));
   }
 
   private static RecordLock createReceiptLock(StagedWriteRequest request) {
