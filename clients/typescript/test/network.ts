@@ -3,7 +3,7 @@
 import { type ChildProcess, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { basename, join } from "node:path";
 import { createInterface } from "node:readline";
@@ -32,9 +32,10 @@ const FILE_INDEX = readdirSync(new URL(".", import.meta.url))
  */
 let nextPort = 31_000 + ((process.ppid + FILE_INDEX) % 50) * MAX_PORTS_PER_FILE;
 
-/** Returns a TCP port that no other test takes while it is unbound. */
-export function allocatePort(): number {
-  return nextPort++;
+/** Returns the first of portCount ports that no other test takes while they are unbound. */
+export function allocatePort(portCount = 1): number {
+  nextPort += portCount;
+  return nextPort - portCount;
 }
 
 export class TestNetwork {
@@ -49,6 +50,10 @@ export class TestNetwork {
 
   async startCluster(nodeCount: number): Promise<void> {
     const options = [`--nodes=${nodeCount}`, `--data-directory=${this.directory}`];
+    // A network that exists keeps its ports. Two new ones could both find the default ports free.
+    if (!existsSync(this.invitePath)) {
+      options.push(`--base-port=${allocatePort(nodeCount)}`);
+    }
     await this.startService("cluster", ...options).firstLine;
     await this.startGateway();
   }
