@@ -109,7 +109,7 @@ class ClientTransportsTest {
   @Test
   void printsReleaseCommitAndWireVersion() {
     assertThat(CommandResult.runCommand("--version").output())
-        .matches("quorate [0-9.]+ \\(commit \\w+, wire 6\\)\\R");
+        .matches("quorate [0-9.]+ \\(commit \\w+, wire 7\\)\\R");
   }
 
   private CommandResult runCommand(Invite invite, String command, int expectedExitCode)

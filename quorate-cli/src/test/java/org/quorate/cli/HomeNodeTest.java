@@ -179,7 +179,7 @@ class HomeNodeTest {
           .isInstanceOf(IncompatibleVersionException.class)
           .hasMessageContaining(expected);
       assertThat(newerNode.findVersionMismatch())
-          .contains("127.0.0.7:", "version 6, and this process uses version 7: upgrade that peer");
+          .contains("127.0.0.7:", "version 7, and this process uses version 8: upgrade that peer");
     }
   }
 

@@ -208,7 +208,7 @@ class SqliteStorageTest extends SqliteStorageContract {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2, 4})
+  @ValueSource(longs = {2, 4, 5})
   void raisesEarlierFormatVersionWhenItOpens(long version) throws IOException {
     closeStorage();
     Path file = directory.resolve("rows.db");
@@ -225,7 +225,7 @@ class SqliteStorageTest extends SqliteStorageContract {
                   new UnreadableBlocks(directory, UnreadableBlocks.Reader.DEFAULT))
               .openTable(resources);
 
-      assertThat(table.readCheckpoint().formatVersion()).isEqualTo(5);
+      assertThat(table.readCheckpoint().formatVersion()).isEqualTo(6);
     }
   }
 
