@@ -64,3 +64,27 @@ The guess that the core would shrink was wrong. Accessors take more lines than p
 
 An ID alone cannot say whether one configuration descends from another; that takes a route's resumptions. A read, a watch
 and an export therefore still keep their quorums' origins, and ask `RouteCache` whether a later route has replaced them.
+
+## One location for each rule of a call
+
+`TransactionBody` had 19 methods, 18 of them with defaults, and four wrappers each forwarded a subset. That had
+[disabled a check](owned-records.md) once before, and a comparison of the wrappers found three more omissions.
+
+| Wrapper | Did not forward | Effect |
+|---|---|---|
+| `ObservedBody` | `admitValue` | For a remote function that locks 32 values of 200 KB, a gateway downloaded 6.7 MB before it rejected the read. The test now requires less than 1 MiB. |
+| `LockedExecution` | The phases | `Server-Timing` counted a whole commit under read locks as routing, with no attempt. |
+| `ResolvingBody` | The commit steps | The simulator's listeners missed the steps of a call that only resolves its ID. |
+
+| Option | Result |
+|---|---|
+| A listener with one method for each event | Not built. With defaults a forwarder can still omit one, and without them each listener needs six methods. |
+| A listener with one method, and a sealed `CallEvent` | Chosen. |
+| All other methods as values in `CallOptions` | Not possible. A gateway's function keeps its ID open only until its request arrives, and a delegate's facts change with each step. They became the interfaces `RemoteFunction` and `Delegator`, with no defaults, at the price of some constant methods. |
+| `RetryPlan` runs the retry itself | Not built. It would need the call's timers and attempts, and so a scripted cluster for its test. It returns a `RetryAction`, and `RetryPlanTest` has 57 cases with no network. |
+
+The rules for IDs after a restore moved from `Coordinator` (745 lines, now 619) to `IdOrigins`, and those for an import's watermark
+from `TransactionCall` (778, now 723) to `ExpiryPolicy`. `Coordinator` still chooses among committing, resolving and reading the receipt.
+
+The split, `RetryPlan` and these moves ran together against their parent, with the four profiles and the seeds 1 to 12. All 16 runs
+have equal hashes and event counts. The 81 mutations of the changed classes are still killed.
