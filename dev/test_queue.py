@@ -8,6 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor, as_completed
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
+from queue import SimpleQueue
 from typing import Self
 
 from incremental_build import JVM_OPTIONS, IncrementalBuild, TestClass
@@ -15,8 +16,9 @@ from test_server import ServerError, Test, TestResult, TestServer
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 SIMULATOR_MODULE = "quorate-testkit"
-# With the default code cache, the classes of the mutants would end up interpreted.
-SHARED_JVM_OPTIONS = ["-XX:+UseParallelGC", "-XX:NewRatio=4", "-XX:ReservedCodeCacheSize=1g"]
+TEST_JVM_OPTIONS = ["-XX:+UseParallelGC", "-XX:NewRatio=4"]
+# With the default code cache, the classes of later mutants would be interpreted.
+MUTANT_JVM_OPTIONS = [*JVM_OPTIONS, "-XX:ReservedCodeCacheSize=512m"]
 # Frames below a test method say nothing about its failure.
 FRAMEWORK_FRAMES = ("\tat org.junit.", "\tat java.base/", "\tat TestServer.")
 
@@ -34,8 +36,9 @@ class Mutant:
 class TestQueue:
     """Two queues, one for simulated tests and one for the others.
 
-    Simulated tests share a JVM of low priority, so its code is compiled once. Their mutants share a
-    second one, with a class loader each. Every other test gets its own JVM at normal priority.
+    Simulated tests share a JVM of low priority, so its code is compiled once. Each of their mutants
+    gets a class loader in a JVM that runs one at a time, because the JVM's locks keep threads that
+    load classes to about 7 cores. Every other test gets its own JVM at normal priority.
     """
 
     def __init__(
@@ -47,6 +50,8 @@ class TestQueue:
     ) -> None:
         self._build = build
         self._java_options = java_options
+        self._simulated_job_count = simulated_job_count
+        self._idle_mutant_servers: SimpleQueue[TestServer] = SimpleQueue()
         self._executors = {
             True: ThreadPoolExecutor(simulated_job_count),
             False: ThreadPoolExecutor(process_job_count),
@@ -60,11 +65,7 @@ class TestQueue:
             # ArchUnit knows test classes by the path target/test-classes.
             self._directory = Path(parent) / "target"
             build.compile_changes(self._directory)
-            self._test_server = resources.enter_context(self._start_shared_server([]))
-            # A mutant's classes are used for seconds, too briefly for the optimizing compiler.
-            self._mutant_server = resources.enter_context(
-                self._start_shared_server(["-XX:TieredStopAtLevel=1"])
-            )
+            self._test_server = resources.enter_context(self._start_shared_server(TEST_JVM_OPTIONS))
             self._resources = resources.pop_all()
 
     def __enter__(self) -> Self:
@@ -79,6 +80,10 @@ class TestQueue:
         self, tests: list[Test], mutants: list[Mutant]
     ) -> tuple[dict[Future[TestResult], Test], dict[Future[TestResult], Mutant]]:
         """Queues the slow tests and their mutants, and then the others, so that none ends late."""
+        simulated_count = sum(mutant.test.test_class.is_simulated for mutant in mutants)
+        for _ in range(min(simulated_count, self._simulated_job_count)):
+            server = self._start_shared_server(MUTANT_JVM_OPTIONS)
+            self._idle_mutant_servers.put(self._resources.enter_context(server))
         jobs = self._split_tests(tests)
         tests_by_future: dict[Future[TestResult], Test] = {}
         mutants_by_future: dict[Future[TestResult], Mutant] = {}
@@ -100,7 +105,7 @@ class TestQueue:
 
     def _start_shared_server(self, options: list[str]) -> TestServer:
         module = self._build.root / SIMULATOR_MODULE
-        command = ["nice", "java", *SHARED_JVM_OPTIONS, *options, *self._java_options]
+        command = ["nice", "java", *options, *self._java_options]
         return TestServer(command, self._get_class_path(module), module)
 
     def _split_tests(self, tests: list[Test]) -> list[Test]:
@@ -124,10 +129,14 @@ class TestQueue:
         source.write_text(mutant.text)
         class_path = self._get_class_path(self._build.find_module(mutant.source))
         options = ["-proc:none", "-encoding", "UTF-8", "-cp", class_path, "-d", str(directory)]
-        self._mutant_server.compile_sources([*options, str(source)])
-        if mutant.test.test_class.is_simulated:
-            return self._mutant_server.run_test(mutant.test, directory)
-        return self._run_in_new_jvm(mutant.test, [str(directory)])
+        self._test_server.compile_sources([*options, str(source)])
+        if not mutant.test.test_class.is_simulated:
+            return self._run_in_new_jvm(mutant.test, [str(directory)])
+        server = self._idle_mutant_servers.get()
+        try:
+            return server.run_test(mutant.test, directory)
+        finally:
+            self._idle_mutant_servers.put(server)
 
     def _run_in_new_jvm(self, test: Test, first_entries: list[str]) -> TestResult:
         module = test.test_class.module
