@@ -14,8 +14,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.node.replica.restart.FoundingGate;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testing.KnownBugError;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FoundingPermitTest {
@@ -44,6 +46,19 @@ class FoundingPermitTest {
     assertThat(permit.takePermit()).isFalse();
     permit.writePermit();
     assertThat(permit.takePermit()).isTrue();
+  }
+
+  @ExpectedToFail(value = "independent-fork-stops-shard", withExceptions = KnownBugError.class)
+  @Test
+  void restoredPermitIsInvalidInNewContainer(@TempDir Path newMarkerDirectory) throws IOException {
+    FoundingPermit permit = new FoundingPermit(directory, "boot", markerDirectory);
+    permit.writePermit();
+    byte[] snapshot = Files.readAllBytes(permitFile);
+    assertThat(permit.takePermit()).isTrue();
+
+    Files.write(permitFile, snapshot);
+
+    KnownBugError.throwIf(new FoundingPermit(directory, "boot", newMarkerDirectory).takePermit());
   }
 
   @Test
