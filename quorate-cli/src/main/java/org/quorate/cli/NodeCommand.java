@@ -113,6 +113,8 @@ final class NodeCommand implements Callable<Integer> {
             NodeConfig.resolveAddress("metrics", NodeOptions.offsetPorts(metricsAddress, index)));
       }
     }
+    // Before the first node starts, because only an orderly stop keeps its founding permit.
+    CompletableFuture<String> stopSignal = StopSignal.installHandlers(EXIT_TIMEOUT);
     try (Closer resources = Closer.create()) {
       List<QuorateNode> nodes = startNodes(configs, invite, resources);
       List<URI> metricsUris = new ArrayList<>();
@@ -126,7 +128,6 @@ final class NodeCommand implements Callable<Integer> {
       if (nodeCount == 1) {
         HeapSizer.start();
       }
-      CompletableFuture<String> stopSignal = StopSignal.installHandlers(EXIT_TIMEOUT);
       for (QuorateNode node : nodes) {
         LOGGER.info(
             "Started node {} of network {}", node.getAddress(), node.getInvite().getNetworkId());

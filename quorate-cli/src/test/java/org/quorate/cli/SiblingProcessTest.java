@@ -94,6 +94,26 @@ class SiblingProcessTest {
   }
 
   @Test
+  void signalWhileSiblingsStartKeepsFoundingPermit() throws Exception {
+    directory = root.resolve("founder");
+    verifySuccess("init", "--data-directory=" + directory, "--listen=127.0.0.1:" + basePort);
+    Process process =
+        NodeLauncher.DEFAULT
+            .createCommand(List.of(formatArguments(3)))
+            .redirectErrorStream(true)
+            .redirectOutput(root.resolve("founder.log").toFile())
+            .start();
+    processes.add(process);
+    while (Files.exists(directory.resolve("founding")) && process.isAlive()) {
+      Thread.sleep(1);
+    }
+
+    stopProcess(process);
+
+    assertThat(directory.resolve("founding")).exists();
+  }
+
+  @Test
   void lowersNodeCountOnlyAfterSiblingHasLeft() throws Exception {
     Process first = startNodes(2);
     waitForOwners(2);
