@@ -27,8 +27,21 @@ A reboot between `init` and `node` needs `quorate found`. To the node it is the 
 
 `Founding.tla` checks that each command of an operator permits at most one founding, and that each of four weakenings breaks that. A single-node network serves at once and must restart unattended, so it gains nothing.
 
+## Results
+
+| Commit | Seeds | Stopped the network | Lost a commit | Other failures |
+|---|---|---|---|---|
+| fff348e9 | 1,500, among them 930647 | 14 | 1 | Not counted |
+| 15bb7d9e | 970001 to 971500 | 0 | 0 | 0 |
+
+No run of the second batch was inconclusive, and 123 had a rollback in a partition. That commit also has the staged commit, zones and a random stream for each link, so the batches share no run.
+With the permit and the earlier streams, seeds 43, 91, 99, 930647, 960116, 963122 and 963893 pass. Seed 960587 still [loses a commit](bugs/fork-deletes-commits.md); the review had found that it forks three owners.
+
+`RandomRunTest` now exempts no seed, and permits 1 known issue in its 200 seeds in place of 2. It does not permit 0, because such a fork remains possible: it was 1 of about 4,400 seeds at 0a52c831.
+
 ## Wrong guesses
 
 - The first version wrote the next permit while the event loop still ran, so a founding could follow it. The permit is now written after the loop has ended.
 - It also overwrote an unused permit, and left a surplus one beside a running founder. Either stayed valid in a snapshot. An independent, model-run test found both by reading.
+- A SIGTERM was not always an orderly stop: `node` installed its handler only after the siblings had started. SIGHUP still counts as a crash.
 - `RandomConflictRecoveryTest` needs four conflicts, and one of five runs had one. With the permit, none of its seeds up to 400 had: all its conflicts had come from this cause. It now starts single-node networks.

@@ -77,5 +77,5 @@ The simulator attributed 960116, 960587, 963122 and 963893 to [fork-deletes-comm
 
 `RandomRunTest` permits 2 known issues in its 200 seeds, a limit from when 1 seed in 1,000 had one. At 0a52c831 seeds 43, 91 and 99 stopped, and their replays each showed a rollback in a partition and a passed audit.
 A separate limit of 8 for such stops was tried, and an independent, model-run review rejected it as less strict: the limit exists to detect a higher rate, and the rate has [risen](bugs/larger-fork-replaces-chain.md).
-The test now exempts only those three seeds, while they fail in that way. **That is still weaker than before**, and had no second reader. At the present rate, about a third of all changes of timing will exceed the limit.
-The remedy is a fix of that outage.
+The test then exempted only those three seeds, while they fail in that way. **That was weaker than before**, and had no second reader. At the present rate, about a third of all changes of timing will exceed the limit.
+The remedy was [a permit for the founding](founding.md), after which the test exempts no seed.

@@ -42,6 +42,6 @@ Two more results follow from run 1, because no participant can tell it from run 
 **Tests.** `ReplacedConfigurationScenarioTest.forkSetsItsCommitsAside`. `forkAcknowledgesNoRivalToNewClient` is run 1, and is
 expected to fail. So is the test of an [expected version](since-continues-fork-export.md#the-same-for-an-expected-version) that came from a fork.
 
-**In the random runs.** About one seed in 350 shows it; see [how a run is attributed](../known-issue-attribution.md).
+**In the random runs.** About one seed in 350 showed it, and none of 1,500 since [a founding needs a permit](../founding.md); see [how a run is attributed](../known-issue-attribution.md).
 
 **Open conditions.** A majority of a shard's former owners returns from volume snapshots, or all of them from the [restore that is only suspect](../restored-files.md), and they cannot reach the network. New clients can commit on that fork, and their commits are later set aside. A transaction across shards can apply in part. A version that was read from the fork passes as an expected version in the network.

@@ -22,7 +22,7 @@ class RandomRunTest {
   private static final int LAST_SEED = 200;
 
   /** More seeds with a known issue may show a new way to trigger it, and have to be replayed. */
-  private static final int MAX_KNOWN_ISSUE_SEED_COUNT = 2;
+  private static final int MAX_KNOWN_ISSUE_SEED_COUNT = 1;
 
   @Test
   void quickSeedsKeepEveryPromise() throws Exception {
