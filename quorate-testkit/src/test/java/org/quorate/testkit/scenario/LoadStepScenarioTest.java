@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -64,6 +65,10 @@ class LoadStepScenarioTest extends Scenario {
     assertThat(countCommits(calls.subList(earlierCount, calls.size())))
         .isEqualTo(STEP_SECONDS * SERVED_RATE);
     assertThat(cluster.getNodes()).allMatch(node -> NodeState.getCount(node, "locks_broken") == 0);
+    // A recovery of STAGED also creates break registers, but only for a write without a quorum.
+    Map<String, Long> counters = cluster.sumCounters();
+    assertThat(counters.getOrDefault("staged_break_ballots", 0L))
+        .isLessThan(counters.getOrDefault("attempts_staged", 0L) / 20);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.KeyLayout;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
@@ -117,5 +118,10 @@ final class NodeState {
         .map(value -> NodeStore.parseValue(Row.parser(), value))
         .filter(row -> row.getRecord().getKey().equals(key))
         .toList();
+  }
+
+  /** Returns whether {@code register} has accepted COMMIT or STAGED. */
+  static boolean hasCommitProposal(Register register) {
+    return Records.isCommit(register.getAccepted()) || register.getAccepted().hasStaged();
   }
 }

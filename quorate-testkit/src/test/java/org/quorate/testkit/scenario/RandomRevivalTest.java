@@ -71,6 +71,9 @@ class RandomRevivalTest extends Scenario {
   /** The IDs that had no outcome when the shard of one of their records was lost. */
   private final Set<TransactionId> lostProofIds = new HashSet<>();
 
+  /** The IDs for which some owner has accepted STAGED. Only those need a proof. */
+  private final Set<ByteString> stagedIds = new HashSet<>();
+
   private final Set<ByteString> listedIds = new HashSet<>();
   private final Set<TransactionId> expiredCommitIds = new HashSet<>();
 
@@ -121,12 +124,15 @@ class RandomRevivalTest extends Scenario {
     List<Envelope> pages = watchMessages(Messages.matchMessage(Message::hasCommitListReply));
 
     List<Envelope> replies = watchMessages(Messages.matchMessage(Message::hasReviveReply));
+    List<Envelope> stagedAccepts = watchMessages(StagedMessages.STAGED_ACCEPT);
 
     for (int count = random.nextInt(1, 3); count > 0; count--) {
       loseAndReviveMajority(losesBreaks);
     }
 
     Map<String, VersionedValue> records = auditKeys();
+    stagedAccepts.forEach(
+        sent -> stagedIds.add(sent.message().getRegisterReply().getTransactionId()));
     for (Envelope page : pages) {
       for (CommitListReply.Entry listed : page.message().getCommitListReply().getEntriesList()) {
         listedIds.add(listed.getTransactionId());
@@ -374,6 +380,7 @@ class RandomRevivalTest extends Scenario {
     boolean hasLostProof =
         outcome == Outcome.EXPIRED
             && lostProofIds.contains(entry.id())
+            && stagedIds.contains(ByteString.copyFrom(entry.id().toByteArray()))
             && listedIds.contains(ByteString.copyFrom(entry.id().toByteArray()));
     if (outcome == Outcome.EXPIRED && !hasLostProof) {
       assertThat(getCreationMillis(entry.id()))

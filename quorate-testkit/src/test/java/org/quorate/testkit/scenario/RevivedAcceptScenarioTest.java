@@ -2,6 +2,7 @@ package org.quorate.testkit.scenario;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
@@ -296,6 +297,7 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsUnannouncedCommitAcrossMoveOfAllStores(boolean isEarlierRelease) {
+    assumeFalse(permitsStagedCommit(), "StagedRevivalScenarioTest has this expected failure");
     startCluster(3);
     dropMessages(Messages.ANNOUNCEMENT.or(Messages.RECOVERY));
     Call call = startCommit(createBlindPut("7"));
@@ -698,7 +700,7 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
   private static boolean hasOnlyAccepted(SimulatedNode node, TransactionId id) {
     return NodeState.listStoredRows(node, NodeStore.Table.REGISTERS, getReceiptKey(id)).stream()
         .map(row -> row.getRegisters(0))
-        .anyMatch(register -> Records.isCommit(register.getAccepted()) && !register.hasChosen());
+        .anyMatch(register -> NodeState.hasCommitProposal(register) && !register.hasChosen());
   }
 
   private void restoreAllNodes(List<DiskImage> disks) {

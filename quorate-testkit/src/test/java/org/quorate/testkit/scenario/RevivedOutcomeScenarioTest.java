@@ -364,7 +364,7 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
     }
     boolean hasLock = !listStoredRows(node, NodeStore.Table.LOCKS, key).isEmpty();
     for (Row row : listStoredRows(node, NodeStore.Table.REGISTERS, key)) {
-      if (Records.isCommit(row.getRegisters(0).getAccepted())) {
+      if (NodeState.hasCommitProposal(row.getRegisters(0))) {
         return Evidence.ACCEPTED;
       }
       if (Records.isCommit(row.getRegisters(0).getChosen())) {

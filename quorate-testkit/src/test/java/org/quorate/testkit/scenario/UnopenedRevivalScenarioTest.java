@@ -14,7 +14,10 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalPlan;
@@ -26,6 +29,7 @@ import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -195,12 +199,33 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
   @CartesianTest
   void majorityRestartsAfterCommitInLostEpoch(
       @CartesianTest.Values(ints = {3, 5}) int nodeCount, @CartesianTest.Enum Step step) {
+    restartMajorityAfterUnannouncedCommit(nodeCount, step, /* isStaged= */ false);
+
+    assertOneChainServes("later");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "revival-expires-unannounced-commit",
+      withExceptions = KnownBugError.class)
+  void majorityRestartsAfterStagedCommitInLostEpoch() {
+    Call call = restartMajorityAfterUnannouncedCommit(3, Step.RESTART, /* isStaged= */ true);
+
+    Outcome outcome = resolveOutcome(call.id());
+
+    assertOneChainServes(outcome == Outcome.EXPIRED ? "10" : "later");
+    KnownBugError.throwIf(outcome == Outcome.EXPIRED);
+    assertThat(outcome).isEqualTo(Outcome.COMMITTED);
+  }
+
+  /** Returns the committed call, after an operator has kept the chains of the lost owners. */
+  private Call restartMajorityAfterUnannouncedCommit(int nodeCount, Step step, boolean isStaged) {
     Configuration lost = serveInLostEpoch(nodeCount, Fault.CRASH, step);
-    cluster.setStagedCommitPermitted(false);
+    cluster.setStagedCommitPermitted(isStaged);
     // The lost owners store the write lock and their accepts, and learn no outcome.
     MessageRule outcomes =
         dropMessages(Messages.ANNOUNCEMENT.or(Messages.matchMessage(Message::hasRegisterCopy)));
-    commitInEpoch(lost);
+    Call call = commitInEpoch(lost);
     lostOwners.forEach(SimulatedNode::crash);
     outcomes.remove();
     // The client's announcement, which is still in flight, would tell the survivors of the commit.
@@ -213,7 +238,7 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     lostOwners.forEach(owner -> endFault(Fault.CRASH, List.of(owner)));
 
     keepLostChains();
-    assertOneChainServes("later");
+    return call;
   }
 
   /** An outcome has no origin if its sender knows no configuration of the decision shard. */
@@ -234,12 +259,16 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
         });
   }
 
-  /** The lost owners get no announcement of their commit, so it has to be a conditional one. */
-  @Test
-  void heartbeatWithoutRevivedRouteRetiresNoLostOwner() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heartbeatWithoutRevivedRouteRetiresNoLostOwner(boolean isStaged) {
     Configuration lost = serveInLostEpoch(3, Fault.CRASH, Step.RESTART);
-    cluster.setStagedCommitPermitted(false);
+    cluster.setStagedCommitPermitted(isStaged);
     commitInEpoch(lost);
+    if (isStaged) {
+      // A revival keeps a staged commit only if its announcement has reached an owner.
+      runSeconds(1);
+    }
     MessageRule rule =
         dropMessages(
             Messages.matchRecipients(lostOwners)
@@ -371,9 +400,11 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     commitInEpoch(lost);
   }
 
-  private void commitInEpoch(Configuration lost) {
-    assertThat(cluster.addClient().commit(createBlindPut("later")).isCommitted()).isTrue();
+  private Call commitInEpoch(Configuration lost) {
+    Call call = startCommit(cluster.addClient(), createBlindPut("later"));
+    assertCommitted(call);
     assertThat(lostOwners.get(0).getStatus().getRoles(0).getConfiguration()).isEqualTo(lost);
+    return call;
   }
 
   private Configuration serveInLostEpoch(int nodeCount, Fault fault, Step step) {

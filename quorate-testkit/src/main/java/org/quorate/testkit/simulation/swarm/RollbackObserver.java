@@ -62,6 +62,7 @@ final class RollbackObserver implements MessageObserver {
   private final Map<Rollback, Long> replyCountsByRollback = new LinkedHashMap<>();
   private final Set<ByteString> stagedIds = new HashSet<>();
   private final Set<ByteString> expiredIds = new HashSet<>();
+  private boolean hasRevival;
   private long triggerReplyIndex = Long.MAX_VALUE;
   private List<Route> stoppedRoutes = List.of();
 
@@ -134,9 +135,11 @@ final class RollbackObserver implements MessageObserver {
     recordDelegation(message.getLockRequest());
     ByteString id = getTransactionId(message);
     id = memberIdsByDelegateId.getOrDefault(id, id);
+    hasRevival |= message.hasReviveReply();
     if (message.getRegisterReply().getRegister().getAccepted().hasStaged()) {
       stagedIds.add(id);
-    } else if (Records.expiresTransaction(message.getRegisterReply().getRegister().getAccepted())) {
+    } else if (Records.expiresTransaction(message.getRegisterReply().getRegister().getAccepted())
+        && (hasRevival || !replyCountsByRollback.isEmpty())) {
       expiredIds.add(id);
     }
     for (Voter voter : listVoters(message)) {
@@ -170,7 +173,7 @@ final class RollbackObserver implements MessageObserver {
     return answers.stream().filter(answer -> isForked(answer.reply(), chosen)).toList();
   }
 
-  /** Returns the answers about staged attempts whose ID a revival has expired afterwards. */
+  /** Returns the answers about staged attempts whose ID expired after a revival or a fork. */
   List<Answer> listExpiredAnswers() {
     Set<ByteString> ids = Sets.intersection(stagedIds, expiredIds);
     return answers.stream().filter(answer -> ids.contains(answer.transactionId())).toList();
