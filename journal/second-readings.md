@@ -182,3 +182,27 @@ Three mutations survived after the last fixes, and their tests were extended. No
 | `AdoptionCheckScenarioTest#revivalKeepsCopiesFromDifferentTimesClosed` | Not traced; the copies stayed closed anyway | It checks the time of revival in each page |
 
 `RandomRunTest` [exempts three seeds](random-seeds.md#with-an-audit-after-each-conflict), which is weaker.
+
+## The staged commit, zones and parallel CI
+
+An independent, model-run review read each changed test, checker, mutation and CI script from fff348e9 to "Follow a moved expression in its mutation". A verdict is from reading unless it says "Run".
+
+| Weaker | What it no longer detects | Smallest repair |
+|---|---|---|
+| `RevivedAcceptScenarioTest`, `RevivedOutcomeScenarioTest` | They ran only with conditions, so none of their 74 cases revived a staged commit | Done: a subclass of each runs them staged. Run: 72 pass, and two are `revival-expires-unannounced-commit` |
+| Two tests of `UnopenedRevivalScenarioTest` | They ran only with conditions, and had no staged twin | Done: one runs in both modes. The other's twin is an expected failure, which checks that the lost commit is expired |
+| `KnownIssues.EXPIRED_COMMIT` | It excused an expired staged commit in a run with no revival and no fork | Done: it needs one of them. It still does not check that no owner knew the commit |
+| `RandomRevivalTest`, `lostProofIds` | It also excused conditional and carried proposals | Done: an owner must have accepted `STAGED` |
+| `LoadStepScenarioTest` | `locks_broken` omits the breaks of staged writes. Run: 8 ballots break 1 write in 1,168 staged attempts | Done: ballots stay below 5% of them |
+| `LockGrantScenarioTest` | Run: if two owners resume at one instant, the call is still refused. That is permitted, since a majority was down, but no test shows the [slow election](ci-time.md) | Repeat the election sooner, and restore the setup |
+
+| Accepted | Verdict |
+|---|---|
+| `AvailabilityScenarioTest` | Run: the first refusal takes up to 7 s, not 5 s, which is one more sync of 2 s. The timeout is 20 s, and a third of the calls must now be refused |
+| `RenunciationScenarioTest` | Run: with every acknowledgement dropped, the call ends as unknown. The test still asserts the renunciation and the abort |
+| `ConditionalWriteScenarioTest`, `CarriedProposal`, `waitersCommitInOrder...`, the twins in `LostShardScenarioTest` and `RevivalScenarioTest`, `DecisionInvariant`, `DeclaredWriteScenarioTest` | Deliberate: rules of one path, or the accepted loss of availability |
+| The other scenarios with a forced order, `OrphanOverloadScenarioTest`, `ReadErrorTest`, `DataDirectoryTest`, `StoreProcessTest`, `StoreImageScenarioTest`, `RandomRunTest` | As strict or stricter |
+| Tests of `leave` and founding, `RandomConflictRecoveryTest` | Deliberate: they give the new consent or permit. In random runs, only siblings leave without consent |
+| Mutations | None is removed. 37 now name a table test, so they no longer show that their scenarios, which remain, detect them |
+| `.ci/run` and its runner | Every test class is still in a step, and the static checks cover every module |
+| Benchmark shares without nodes | They end an outage when its victims answer, or after 2 minutes, as a share with nodes does |

@@ -66,6 +66,6 @@ A healthy key's later version would prove a commit whose other key was revived. 
 
 | Tests | Change | Reason |
 |---|---|---|
-| `ConditionalWriteScenarioTest`, `RevivedAcceptScenarioTest`, `RevivedOutcomeScenarioTest`, the users of `CarriedProposal`, `waitersCommitInOrderWithNoAnnouncementAndNoRetry` | Run with conditions | They test rules of that path, which remains |
-| `servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost`, `abandonsAttemptWhoseWriteWasInFlightWithoutRevival`, two of `UnopenedRevivalScenarioTest` | Run with conditions, and have a staged twin that is an expected failure | The accepted loss of availability |
-| `subscriptionRevealsNoKeyValueOrFingerprint`, one of `ForkedLockScenarioTest`, two of `TrafficScenarioTest` | Run in both modes | The messages differ |
+| `ConditionalWriteScenarioTest`, the users of `CarriedProposal`, `waitersCommitInOrderWithNoAnnouncementAndNoRetry` | Run with conditions | They test rules of that path, which remains |
+| `servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost`, `abandonsAttemptWhoseWriteWasInFlightWithoutRevival`, `majorityRestartsAfterCommitInLostEpoch` | Run with conditions, and have a staged twin that is an expected failure | The accepted loss of availability |
+| `RevivedAcceptScenarioTest`, `RevivedOutcomeScenarioTest`, `subscriptionRevealsNoKeyValueOrFingerprint`, one each of `ForkedLockScenarioTest` and `UnopenedRevivalScenarioTest`, two of `TrafficScenarioTest` | Run in both modes | The messages differ |

@@ -14,4 +14,4 @@ A restored store can be undetectable, so a revival that committed on quorums of 
 **Fixes to try.** Without renunciation, quorums of writes would prove the commit, but twice as many bookings failed beside a lost shard in the prototype.
 A revival that could show that no source was restored might trust them too.
 
-**Tests.** `StagedRevivalScenarioTest#keepsUnannouncedCommitAcrossMoveOfAllStores` is expected to fail. `#expiresIdThatWasRenouncedAfterBackupOfAllStores` is its counterpart.
+**Tests.** `StagedRevivalScenarioTest#keepsUnannouncedCommitAcrossMoveOfAllStores` and `UnopenedRevivalScenarioTest#majorityRestartsAfterStagedCommitInLostEpoch` are expected to fail. `StagedRevivalScenarioTest#expiresIdThatWasRenouncedAfterBackupOfAllStores` is their counterpart.
