@@ -18,6 +18,30 @@ the loss of a zone with 27% of 200 nodes took the quorum of 7 of 85 shards, and 
 | Which peers are candidates? | The closest, and from the whole routing table up to 7 servers of each named zone that they lack | The 48 closest of 100 volunteers and 5 servers have too few servers |
 | What is sent? | A hash of 4 bytes and a flag, and nothing without a name | The name in every DHT message |
 
+## Measurements
+
+The profile `zone-loss` for 170 s; the target is 99.9% of all bookings and a p99 of 3.0 s. "No names" is the same build with the zones hidden from the nodes. Each row is one run.
+
+| 200 simulated nodes, 36 bookings/s, seed 1 | Committed | p50 / p99, s |
+|---|---|---|
+| No names, before the staged commit | 83.8% | 1.36 / infinite |
+| Zones, before the staged commit; twice, with other random streams | 100%; 100% | 1.28 / 3.14; 1.29 / 3.25 |
+| No names | 83.3% | 1.14 / infinite |
+| **Zones** | **100%** | **1.09 / 2.76** |
+| Zones, without the outage | 100% | 0.89 / 1.52 |
+
+| Real nodes on 5 cores of a busy machine, 12 bookings/s | Committed | p50 / p99, s |
+|---|---|---|
+| 30 nodes, no names; by chance none of the 13 shards lost its quorum | 100% | 1.04 / 4.01 |
+| 30 nodes, zones; twice | 100%; 100% | 1.10 / 3.45; 1.03 / 3.87 |
+| 40 nodes, zones | 100% | 1.15 / 8.27 |
+
+The real nodes miss the p99. They used 55 to 65% of the cores on average, and the returning JVMs start on the same cores; that this is the cause was not measured.
+In the simulator, three quarters of the slowest 1% waited for an orphan or a chain of rivals. With 4 of 7 owners left, each quorum needs its slowest owner.
+
+The first run reported one late settlement, of a call that vanished just before the outage and whose only locks were in the lost zone. The new outage had not named its victims to the observer,
+as the others do. With that fixed, the same seed still has a settlement after 103 s, and no violation.
+
 ## Limits
 
 - The default zone makes unmarked laptops at different addresses a majority beside the servers of one /16, where before only their distance did.
