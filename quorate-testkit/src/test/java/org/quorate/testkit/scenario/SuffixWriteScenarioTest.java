@@ -96,6 +96,10 @@ final class SuffixWriteScenarioTest extends Scenario {
 
     assertCommitted(startAppend(client, "b"));
 
+    // A read may take the value of another owner, so the copy of C is checked itself.
+    waitUntil(() -> NodeState.getStoredRecord(nodeC, KEY).getVersion() == 4);
+    assertThat(NodeState.getStoredRecord(nodeC, KEY).getValue().toStringUtf8())
+        .isEqualTo(LEDGER + "ab");
     nodeA.resume();
     verifyRecord(4, LEDGER + "ab");
   }
