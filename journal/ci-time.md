@@ -30,9 +30,21 @@ That is 17,200 CPU seconds without `release` and `android`, or 9 minutes of 32 c
 | One JVM for those tests, and a job for each method | 4,540 CPU s for `*ScenarioTest` with a JVM for each class. The shared JVM adds the 200 seeds (660 CPU s) and 43 other classes for 4,860 |
 | `RandomRunTest` uses every core | It had two threads for those 660 CPU s |
 | A running compiler and a class loader for each mutant | A short scenario's mutant takes 1 to 3 s. Two earlier samples took 4.5 and 6.5 CPU s |
-| Three TypeScript files at once | 694 s to 330 s |
+| A JVM for each job of mutants | 799 mutants take 488 s on 8 cores, with a median of 1.5 s. In one JVM, 743 took 768 s |
+| Three TypeScript files at once | 694 s to 315 s |
 | Three methods at once in `RestoreTest` and `ImportExportTest` | 330 s to 117 s, and 263 s to 95 s |
 | Table tests for `RequestGate` and `AccessPolicy` | 37 mutations need no cluster |
+
+## The first run on 32 cores
+
+Other jobs used part of the machine, and all mutants still shared one JVM. That kept them to 6.5 cores while others were idle, and `mutations` took over 20 minutes.
+Four steps failed: two on stale version numbers, `release` on a dead link, and `typescript` because two files took port 7000.
+
+| Step | `java` | `cli` | `model` | `release`, to its failure | `typescript` | `testkit` | `android` | `node` | `gateway` | `http-client` |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|
+| Seconds | 776 | 700 | 664 | 575 | 439 | 435 | 410 | 336 | 278 | 269 |
+
+Alone on 8 cores, `java` takes 341 s. The aim of 12 minutes is not yet measured.
 
 ## A random stream for each link and message type
 
@@ -62,8 +74,9 @@ The change broke 4 of 1,431 test methods, and spared 3 of 743 mutants. Each had 
 | Idea | Result |
 |---|---|
 | Fail a test that no longer executes its mutated line | By their code, all three survivors still executed their lines. `run_mutations.py CLASS` runs the mutants themselves, in 6 s for a class with three. Not built |
-| The start of a JVM is most of a mutant's cost | It is not: long scenarios are, which run without the optimizing compiler. A profile of the simulator is flat |
+| The start of a JVM is most of a mutant's cost | Long scenarios are, which run without the optimizing compiler. A profile of the simulator is flat |
 | Replace a mutated class in a running JVM | It would keep the compiled code, but could leak a mutant's state into the next test. Not built |
+| One JVM for all mutants | At 32 jobs, two thirds of its threads waited for locks inside the JVM |
 | The default code cache | It has 48 MB without the optimizing compiler. Mutants filled it, and then ran interpreted |
 | Property tests in the shared JVM | jqwik is not thread-safe, and one failed. They stay with Maven |
 | Take the unmutated results of the other tests from Maven | A test that fails only in the runner would kill every mutant. `ArchitectureTest` did fail there, so they run again |
