@@ -69,3 +69,56 @@ A healthy key's later version would prove a commit whose other key was revived. 
 | `ConditionalWriteScenarioTest`, the users of `CarriedProposal`, `waitersCommitInOrderWithNoAnnouncementAndNoRetry` | Run with conditions | They test rules of that path, which remains |
 | `servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost`, `abandonsAttemptWhoseWriteWasInFlightWithoutRevival`, `majorityRestartsAfterCommitInLostEpoch` | Run with conditions, and have a staged twin that is an expected failure | The accepted loss of availability |
 | `RevivedAcceptScenarioTest`, `RevivedOutcomeScenarioTest`, `subscriptionRevealsNoKeyValueOrFingerprint`, one each of `ForkedLockScenarioTest` and `UnopenedRevivalScenarioTest`, two of `TrafficScenarioTest` | Run in both modes | The messages differ |
+
+## Against the release
+
+fff348e9 and cba620b9 ran in turn on an otherwise idle virtual machine with 32 cores (AMD EPYC), with seeds 1 to 3. Ranges are over those runs, times are in ms, and no run had a violation.
+cba620b9 also has the other changes since the release, among them the simulator's random streams, so one seed does not give both commits the same bookings.
+
+### Node processes
+
+`quorate bench --profile NAME --scale 0.05 --warm-up 20s --duration 30s --seed N`: 50 nodes and 150 bookings/s. A run has about 3,000 latencies, so its p99.9 rests on three.
+Every booking whose client stayed committed, and no lock was left.
+
+| Measure | `standard`, fff348e9 | `standard`, cba620b9 | `lending-rights`, fff348e9 | `lending-rights`, cba620b9 |
+|---|---|---|---|---|
+| p50 | 1,114 to 1,120 | 928 to 934 | 1,342 to 1,376 | 1,141 to 1,164 |
+| p99 | 2,163 to 2,456 | 1,597 to 1,773 | 2,397 to 2,530 | 1,764 to 1,874 |
+| p99.9 | 3,719 to 4,644 | 2,487 to 3,252 | 2,987 to 3,562 | 2,426 to 2,832 |
+| Node CPU for a booking | 70.7 to 76.7 | 65.2 to 68.2 | 73.6 to 80.7 | 71.2 to 75.3 |
+| Datagrams from nodes for a booking, with about 10 replies to observers | 257 to 260 | 164 to 169 | 304 to 309 | 204 to 206 |
+| Datagrams from clients for a booking | 86 | 72 to 74 | 22 | 24 |
+| Client traffic for a booking, kB | 56.3 to 56.7 | 47.8 to 48.6 | 10.8 to 11.1 | 11.1 to 11.2 |
+| Lock release, p50 | 1,211 to 1,229 | 1,180 to 1,203 | 1,188 to 1,214 | 1,192 to 1,247 |
+| Lock release, p99 | 2,386 to 2,747 | 2,270 to 2,579 | 2,490 to 2,564 | 2,261 to 2,416 |
+| Longest settlement, as polled, s | 17.5 to 19.3 | 17.5 to 25.4 | 17.5 to 25.5 | 17.5 to 25.4 |
+
+Both profiles still miss their targets. Nodes send a third fewer datagrams, but their median CPU time falls by only 12% and 4%, and the second is within the spread.
+The release's own figures for `standard` were 1,100 to 1,120 / 2,120 to 2,480, with 69 to 75 ms of CPU. The full size was not measured again.
+
+### Simulated
+
+`quorate simulate --profile NAME --scale 0.02 --warm-up 8s --duration 30s --seed N`: 20 nodes and about 1,800 bookings, so a p99 varies widely.
+`regional` had `--scale 0.005 --nodes 30 --duration 110s`, which includes its partition and not its kill. No shard lost its quorum, so these runs say nothing about that case.
+
+| Profile | Measure | fff348e9 | cba620b9 |
+|---|---|---|---|
+| `app` | All clients | 1,270 to 1,286 / 4,592 to 6,924 | 1,161 to 1,187 / 6,681 to 6,974 |
+| | Normal links | 1,258 to 1,274 / 2,755 to 3,033 | 1,145 to 1,160 / 2,675 to 3,086 |
+| | Answered | All | All but one booking in each of seeds 1 and 3 |
+| `harsh` | Bookings | 1,035 to 1,115 / 3,364 to 5,090 | 885 to 942 / 3,163 to 4,102 |
+| | Snapshots | 870 to 991 / 2,444 to 5,022 | 873 to 930 / 2,579 to 3,533 |
+| | Busy records: committed; p50 | 60 to 69%; 12,040 to 15,411 | 75 to 78%; 1,780 to 9,711 |
+| | Lock release, p99 | 5,026 to 9,921 | 3,960 to 10,634 |
+| `standard --guarded` | Bookings | 972 to 997 / 1,446 to 1,516 | 988 to 1,000 / 1,457 to 1,482 |
+| | Snapshots | 871 to 885 / 2,288 to 2,543 | 870 to 890 / 2,308 to 2,430 |
+| `hot-record` | Other bookings | 1,015 to 1,038 / 2,495 to 3,032 | 863 to 878 / 1,945 to 2,668 |
+| | Commits/s on the record | 0.73 to 1.27 | 1.03 to 2.03 |
+| | Lock release, p99 | 6,607 to 9,997 | 7,933 to 8,608 |
+| `regional` | Committed, with the clients that were cut off | 92.6 to 93.4% | 93.3 to 93.7% |
+| | With quorums, during the partition; all committed | 1,188 to 1,231 / 2,216 to 3,633 | 1,056 to 1,076 / 2,740 to 3,537 |
+| | After it | 1,154 to 1,209 / 2,104 to 2,765 | 977 to 1,041 / 1,842 to 2,168 |
+| | Lock release, p99 | 2,531 to 3,761 | 2,303 to 4,998 |
+
+`app` may have regressed: two bookings failed where none had, and the p99 of all clients, which includes the slow links, is at the top of the earlier range. Neither was diagnosed.
+Its normal links gain only in the median, and guarded bookings gain nothing. The release's figure for those links was 1,290 / 3,160, from one run.
