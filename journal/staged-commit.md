@@ -62,6 +62,13 @@ A healthy key's later version would prove a commit whose other key was revived. 
 - A second shard of relays and a pushed `ABANDON` each seemed to shorten the chains. Neither is measurable.
 - A random run found a page of a listing and an execution that order two commits differently. It seemed new, but conditions give the same history; see `page-and-execution-disagree`.
 
+An automatic choice of conditions for a shard with no spare owner has not been tried.
+
+## Independent test
+
+An independent, model-run test ran 9 to 14 node processes through link cuts between the two rounds, kills, pauses, wipes, an upgrade from fff348e9 and a revival.
+Its 9,900 IDs had 857 staged resolutions, 88 renunciations and no violation. It found the two faults of adoption above by reading the code. It did not run modified clients, forks or imports.
+
 ## Changed tests
 
 | Tests | Change | Reason |
