@@ -46,6 +46,11 @@ Four steps failed: two on stale version numbers, `release` on a dead link, and `
 
 Alone on 8 cores, `java` takes 341 s. The aim of 12 minutes is not yet measured.
 
+## A newcomer's change
+
+A model-run trial with only the repository's docs changed one retry rule, test first, in 4 min 21 s on two cores. It opened 7 files and edited 4, and a cycle took 9 s.
+It ran no scenario and no static check. Only the static checks notice a `RetryAction` that `TransactionCall` does not carry out.
+
 ## A random stream for each link and message type
 
 A client of 7 nodes sends one added status request, and then commits 20 transactions. With five seeds:

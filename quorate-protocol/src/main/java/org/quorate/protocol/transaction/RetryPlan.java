@@ -51,7 +51,10 @@ final class RetryPlan {
   private @Nullable AttemptFailure contention;
 
   private ReadMode readMode = ReadMode.LOCKING;
+
+  /** The backoffs, stale reads, failed validations and blocked attempts of the whole call. */
   private int conflictCount;
+
   private boolean hasLargeReads;
   private boolean hasAwaitedQuorum;
   private boolean hasFailedValidation;
