@@ -44,12 +44,14 @@ Four steps failed: two on stale version numbers, `release` on a dead link, and `
 |---|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|
 | Seconds | 776 | 700 | 664 | 575 | 439 | 435 | 410 | 336 | 278 | 269 |
 
-Alone on 8 cores, `java` takes 341 s. The aim of 12 minutes is not yet measured.
+Alone on 8 cores, `java` takes 341 s.
+
+With those faults fixed, the run at 0c9de3f0 passed in 772 s, beside one small job.
 
 ## A newcomer's change
 
 A model-run trial with only the repository's docs changed one retry rule, test first, in 4 min 21 s on two cores. It opened 7 files and edited 4, and a cycle took 9 s.
-It ran no scenario and no static check. Only the static checks notice a `RetryAction` that `TransactionCall` does not carry out.
+It ran no scenario and no static check. Nothing noticed a new `RetryAction` that `TransactionCall` did not carry out, so a missing case of an enum now fails the static checks.
 
 ## A random stream for each link and message type
 
