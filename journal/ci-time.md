@@ -48,6 +48,10 @@ Alone on 8 cores, `java` takes 341 s.
 
 With those faults fixed, the run at 0c9de3f0 passed in 772 s, beside one small job.
 
+On 32 idle cores, b67e7f2b passed in 746 and 717 s. A third run failed: `ClosedAdoptionCommandsTest` restarted 12 nodes on their ephemeral ports, and another socket had taken one.
+Every test node whose old address matters, and `TestCluster`, now has a `PortReservation` below the ephemeral range. So do nginx and the test that rebinds an endpoint.
+A first attempt passed reserved ports only to the nodes' starts, and broke nine tests. `TestNodes` stores the port in the data directory, where the creation of the network finds it too.
+
 ## A newcomer's change
 
 A model-run trial with only the repository's docs changed one retry rule, test first, in 4 min 21 s on two cores. It opened 7 files and edited 4, and a cycle took 9 s.

@@ -40,6 +40,7 @@ import org.quorate.client.UnfinishedTransaction;
 import org.quorate.client.status.Readiness;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Peer;
 import org.quorate.testing.KnownBugError;
@@ -581,9 +582,7 @@ class CredentialEndToEndTest {
   }
 
   private NodeConfig.Builder createConfig(int index) {
-    return NodeConfig.newBuilder()
-        .setDataDirectory(directory.resolve("node-" + index))
-        .setListenAddress("127.0.0.1:0");
+    return TestNodes.createConfig(directory.resolve("node-" + index));
   }
 
   private void restartNode(int index, Invite invite) throws IOException {

@@ -24,6 +24,7 @@ import org.quorate.client.QuorateClient;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 import org.quorate.protocol.Shards;
 
 /** The base of tests that run commands against embedded nodes with real stores, on loopback. */
@@ -69,10 +70,9 @@ abstract class EmbeddedNetwork {
     return QuorateNode.start(configureNode(directory, port).setInvite(invite).build());
   }
 
+  /** With {@code port} 0, the node keeps one reserved port across its restarts. */
   static NodeConfig.Builder configureNode(Path directory, int port) {
-    return NodeConfig.newBuilder()
-        .setDataDirectory(directory)
-        .setListenAddress("127.0.0.1:" + port);
+    return TestNodes.createConfig(directory).setListenAddress("127.0.0.1:" + port);
   }
 
   String getDirectoryOption(int index) {

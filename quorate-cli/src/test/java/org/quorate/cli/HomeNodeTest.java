@@ -27,13 +27,13 @@ import org.quorate.client.IncompatibleVersionException;
 import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.node.storage.SqliteEngine;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testcluster.TestCluster;
-import org.quorate.testkit.cluster.ClusterLayout;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Membership;
 import org.quorate.transport.TransportOptions;
@@ -47,10 +47,6 @@ class HomeNodeTest {
 
   @Test
   void pausedNodeReleasesItsSocketAndOwnsShardAgainAfterResuming() throws Exception {
-    // A node with listen port 0 prefers the port in this file, which no other test can take.
-    ClusterLayout layout =
-        ClusterLayout.createOnFreePorts(directory, InetAddress.getLoopbackAddress(), 1);
-    Files.writeString(directory.resolve("port"), Integer.toString(layout.basePort()));
     try (TestCluster cluster = TestCluster.start(4);
         QuorateNode node =
             QuorateNode.start(createConfig().setInvite(cluster.getInvite()).build())) {
@@ -184,7 +180,7 @@ class HomeNodeTest {
   }
 
   private NodeConfig.Builder createConfig() {
-    return NodeConfig.newBuilder().setDataDirectory(directory).setListenAddress("127.0.0.1:0");
+    return TestNodes.createConfig(directory);
   }
 
   private static void waitUntilOwner(QuorateNode node) throws InterruptedException {

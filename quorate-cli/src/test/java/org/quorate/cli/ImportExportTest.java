@@ -43,6 +43,7 @@ import org.quorate.client.QuorateClient;
 import org.quorate.gateway.json.RecordLineReader;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.testing.KnownBugError;
@@ -686,11 +687,7 @@ class ImportExportTest {
   /** Returns the path of the invite. */
   private String startNetwork() throws IOException {
     Path dataDirectory = directory.resolve("node-" + nodes.size());
-    NodeConfig config =
-        NodeConfig.newBuilder()
-            .setDataDirectory(dataDirectory)
-            .setListenAddress("127.0.0.1:0")
-            .build();
+    NodeConfig config = TestNodes.createConfig(dataDirectory).build();
     QuorateNode.createSingleNodeNetwork(config);
     nodes.add(QuorateNode.start(config));
     return dataDirectory.resolve("invite").toString();

@@ -27,8 +27,8 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.json.RecordLineReader;
-import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 import org.quorate.protocol.Keys;
 
 /**
@@ -154,19 +154,16 @@ class LayoutImportPropertyTest {
   private Network createNetwork(String name, String... options) throws IOException {
     assertSuccess(
         new String[] {
-          "init", "--listen=127.0.0.1:0", "--data-directory=" + directory.resolve(name)
+          "init",
+          "--listen=127.0.0.1:0",
+          "--data-directory=" + TestNodes.reservePort(directory.resolve(name))
         },
         options);
     return startNetwork(name);
   }
 
   private Network startNetwork(String name) throws IOException {
-    QuorateNode node =
-        QuorateNode.start(
-            NodeConfig.newBuilder()
-                .setDataDirectory(directory.resolve(name))
-                .setListenAddress("127.0.0.1:0")
-                .build());
+    QuorateNode node = QuorateNode.start(TestNodes.createConfig(directory.resolve(name)).build());
     Path invite = Files.writeString(directory.resolve(name + ".invite"), node.getInvite().encode());
     Network network = new Network(node, QuorateClient.connect(node.getInvite()), invite);
     networks.add(network);

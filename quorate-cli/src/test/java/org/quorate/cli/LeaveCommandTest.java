@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 
 /** The only node of a network leaves, after its store has moved to {@code damaged-1}. */
 @Tag("slow")
@@ -24,8 +25,7 @@ class LeaveCommandTest {
 
   @BeforeEach
   void damageStore() throws IOException {
-    config =
-        NodeConfig.newBuilder().setDataDirectory(directory).setListenAddress("127.0.0.1:0").build();
+    config = TestNodes.createConfig(directory).build();
     QuorateNode.createNetwork(
         config, Invite.DEFAULT_GENESIS.toBuilder().setSingleNode(true).build());
     QuorateNode.start(config).close();

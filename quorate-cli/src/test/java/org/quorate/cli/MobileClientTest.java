@@ -34,6 +34,7 @@ import org.quorate.client.QuorateClient;
 import org.quorate.client.UnfinishedTransaction;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 import org.quorate.transport.NetworkConditions;
 
 /** The outbox, watches and network changes of the Java client, against one embedded node. */
@@ -67,9 +68,7 @@ class MobileClientTest {
   @BeforeEach
   void startNode() throws IOException {
     NodeConfig config =
-        NodeConfig.newBuilder()
-            .setDataDirectory(directory.resolve("node"))
-            .setListenAddress("127.0.0.1:0")
+        TestNodes.createConfig(directory.resolve("node"))
             .setNetworkConditions(
                 (local, remote, length) -> {
                   clientPorts.add(remote.address().getPort());

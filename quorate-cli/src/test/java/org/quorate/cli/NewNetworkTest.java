@@ -12,12 +12,12 @@ import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 
 class NewNetworkTest {
   @Test
   void readNamesMissingNodes(@TempDir Path directory) throws IOException {
-    NodeConfig config =
-        NodeConfig.newBuilder().setDataDirectory(directory).setListenAddress("127.0.0.1:0").build();
+    NodeConfig config = TestNodes.createConfig(directory).build();
     Invite invite = QuorateNode.createNetwork(config);
 
     try (QuorateNode unused = QuorateNode.start(config);

@@ -29,8 +29,8 @@ import org.quorate.api.VersionedValue;
 import org.quorate.client.ImportCounts;
 import org.quorate.client.ImportMode;
 import org.quorate.client.QuorateClient;
-import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.testing.KnownBugError;
 
@@ -50,14 +50,12 @@ class OrphanTombstoneExportTest {
   void startNode() throws IOException {
     CommandResult result =
         runCommand(
-            "init", "--single-node", "--listen=127.0.0.1:0", "--data-directory=" + directory);
+            "init",
+            "--single-node",
+            "--listen=127.0.0.1:0",
+            "--data-directory=" + TestNodes.reservePort(directory));
     assertThat(result.exitCode()).as("%s", result).isEqualTo(ExitCodes.SUCCESS);
-    node =
-        QuorateNode.start(
-            NodeConfig.newBuilder()
-                .setDataDirectory(directory)
-                .setListenAddress("127.0.0.1:0")
-                .build());
+    node = QuorateNode.start(TestNodes.createConfig(directory).build());
     client = QuorateClient.connect(node.getInvite());
   }
 

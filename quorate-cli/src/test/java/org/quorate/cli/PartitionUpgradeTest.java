@@ -40,8 +40,8 @@ import org.quorate.client.CredentialIssuer;
 import org.quorate.client.ImportMode;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.json.RecordLineReader;
-import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 import org.quorate.protocol.Generations;
 import org.quorate.protocol.KeyLayout;
 
@@ -307,6 +307,7 @@ class PartitionUpgradeTest {
   }
 
   private void createNetwork(String... options) throws IOException {
+    TestNodes.reservePort(directory.resolve("node"));
     assertSuccess(runOnDirectory(List.of("init", "--listen=127.0.0.1:0"), options));
     startNode();
   }
@@ -326,12 +327,7 @@ class PartitionUpgradeTest {
   }
 
   private void startNode() throws IOException {
-    node =
-        QuorateNode.start(
-            NodeConfig.newBuilder()
-                .setDataDirectory(directory.resolve("node"))
-                .setListenAddress("127.0.0.1:0")
-                .build());
+    node = QuorateNode.start(TestNodes.createConfig(directory.resolve("node")).build());
     Files.writeString(directory.resolve("invite"), node.getInvite().encode());
     client = QuorateClient.connect(node.getInvite());
   }

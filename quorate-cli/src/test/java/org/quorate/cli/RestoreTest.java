@@ -53,6 +53,7 @@ import org.quorate.gateway.Gateway;
 import org.quorate.gateway.GatewayConfig;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 import org.quorate.protocol.Credentials;
 import org.quorate.testing.KnownBugError;
 import org.quorate.transport.Issuer;
@@ -662,7 +663,9 @@ class RestoreTest {
 
   private CommandResult runInit(String name, String... options) {
     String[] command = {
-      "init", "--data-directory=" + directory.resolve(name), "--listen=127.0.0.1:0"
+      "init",
+      "--data-directory=" + TestNodes.reservePort(directory.resolve(name)),
+      "--listen=127.0.0.1:0"
     };
     return runCommand(ObjectArrays.concat(command, options, String.class));
   }
@@ -694,9 +697,7 @@ class RestoreTest {
   }
 
   private NodeConfig.Builder createConfig(String name) {
-    return NodeConfig.newBuilder()
-        .setDataDirectory(directory.resolve(name))
-        .setListenAddress("127.0.0.1:0");
+    return TestNodes.createConfig(directory.resolve(name));
   }
 
   private QuorateNode startNode(String name, Invite invite) throws IOException {

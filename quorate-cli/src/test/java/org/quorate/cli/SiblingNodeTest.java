@@ -21,6 +21,7 @@ import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.RolePhase;
@@ -109,8 +110,6 @@ class SiblingNodeTest {
   }
 
   private NodeConfig.Builder createConfig(String name) {
-    return NodeConfig.newBuilder()
-        .setDataDirectory(root.resolve(name))
-        .setListenAddress("127.0.0.1:0");
+    return TestNodes.createConfig(root.resolve(name));
   }
 }

@@ -214,8 +214,6 @@ class AdoptionTest {
   }
 
   private NodeConfig.Builder configureNode(String name) {
-    return NodeConfig.newBuilder()
-        .setDataDirectory(root.resolve(name))
-        .setListenAddress("127.0.0.1:0");
+    return TestNodes.createConfig(root.resolve(name));
   }
 }

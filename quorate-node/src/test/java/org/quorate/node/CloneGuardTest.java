@@ -234,9 +234,7 @@ class CloneGuardTest {
   }
 
   private NodeConfig.Builder configureNode(String name) {
-    return NodeConfig.newBuilder()
-        .setDataDirectory(root.resolve(name))
-        .setListenAddress("127.0.0.1:0");
+    return TestNodes.createConfig(root.resolve(name));
   }
 
   private static void waitForStatus(QuorateNode node, Predicate<StatusReply> condition)

@@ -29,8 +29,7 @@ class FoundingPermitTest {
   @BeforeEach
   void createConfig() {
     permitFile = directory.resolve("founding");
-    config =
-        NodeConfig.newBuilder().setDataDirectory(directory).setListenAddress("127.0.0.1:0").build();
+    config = TestNodes.createConfig(directory).build();
   }
 
   @Test

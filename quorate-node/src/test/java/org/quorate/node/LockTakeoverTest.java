@@ -20,8 +20,7 @@ class LockTakeoverTest {
 
   @Test
   void nodeAnswersNoReadAndStopsForGood() throws Exception {
-    NodeConfig config =
-        NodeConfig.newBuilder().setDataDirectory(directory).setListenAddress("127.0.0.1:0").build();
+    NodeConfig config = TestNodes.createConfig(directory).build();
     Invite invite = QuorateNode.createSingleNodeNetwork(config);
     try (QuorateNode node = QuorateNode.start(config);
         LoopbackClient client = new LoopbackClient(invite)) {

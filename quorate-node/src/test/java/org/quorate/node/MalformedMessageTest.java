@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -30,11 +29,7 @@ class MalformedMessageTest {
 
   @BeforeEach
   void startNode(@TempDir Path directory) throws IOException {
-    NodeConfig config =
-        NodeConfig.newBuilder()
-            .setDataDirectory(directory)
-            .setListenAddress(new InetSocketAddress("127.0.0.1", 0))
-            .build();
+    NodeConfig config = TestNodes.createConfig(directory).build();
     QuorateNode.createNetwork(
         config,
         Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).setSingleNode(true).build());

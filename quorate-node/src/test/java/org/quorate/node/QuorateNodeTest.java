@@ -386,9 +386,7 @@ class QuorateNodeTest {
   }
 
   private NodeConfig.Builder configureNode(String name) {
-    return NodeConfig.newBuilder()
-        .setDataDirectory(root.resolve(name))
-        .setListenAddress("127.0.0.1:0");
+    return TestNodes.createConfig(root.resolve(name));
   }
 
   private QuorateNode startNode(NodeConfig.Builder config) throws IOException {

@@ -31,9 +31,10 @@ import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.protocol.Peer;
+import org.quorate.transport.PortReservation;
 
 /**
- * Real nodes in this process, on free loopback ports and in a temporary directory. Thread-safe.
+ * Real nodes in this process, on reserved loopback ports and in a temporary directory. Thread-safe.
  *
  * <pre>{@code
  * try (TestCluster cluster = TestCluster.start(3)) {
@@ -49,6 +50,7 @@ public final class TestCluster implements AutoCloseable {
   /** The most nodes in one cluster; the invite names all of them. */
   public static final int MAX_NODE_COUNT = Invite.MAX_BOOTSTRAP_ADDRESSES;
 
+  private static final String HOST = "127.0.0.1";
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -59,6 +61,7 @@ public final class TestCluster implements AutoCloseable {
   private final UdpFilter udpFilter = new UdpFilter();
   private final Path directory;
   private final int nodeCount;
+  private final PortReservation ports;
   private final Map<Integer, QuorateNode> runningNodes = new TreeMap<>();
   private final Map<Integer, String> addresses = new TreeMap<>();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
@@ -68,6 +71,7 @@ public final class TestCluster implements AutoCloseable {
   private TestCluster(Path directory, int nodeCount) throws IOException {
     this.directory = directory;
     this.nodeCount = nodeCount;
+    ports = PortReservation.reservePorts(InetAddress.getByName(HOST), nodeCount);
     network =
         QuorateNode.createNetwork(
             createConfig(0).build(),
@@ -166,8 +170,8 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Stops a node if it is running, and starts it with the same store and, if that is free, the same
-   * port. It rejoins in the background.
+   * Stops a node if it is running, and starts it with the same store and port. It rejoins in the
+   * background.
    *
    * @param index from 0 to the node count minus 1
    * @throws IOException if the node cannot start
@@ -232,6 +236,7 @@ public final class TestCluster implements AutoCloseable {
     if (!isClosed) {
       isClosed = true;
       stopAll();
+      ports.close();
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
@@ -264,7 +269,7 @@ public final class TestCluster implements AutoCloseable {
     return NodeConfig.newBuilder()
         .setDataDirectory(getDataDirectory(index))
         .setNetworkConditions(udpFilter)
-        .setListenAddress("127.0.0.1:0");
+        .setListenAddress(HOST + ":" + (ports.getFirstPort() + index));
   }
 
   private void checkOpen() {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.quorate.api.HashedKeys;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
+import org.quorate.transport.PortReservation;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TestClusterTest {
@@ -54,6 +57,21 @@ class TestClusterTest {
       }
       cluster.waitUntilReady();
       assertThat(client.getRecord("log").getString()).isEqualTo("ab");
+    }
+  }
+
+  @Test
+  void reservesPortOfStoppedNode() throws IOException {
+    try (TestCluster cluster = TestCluster.start(1)) {
+      int port =
+          HostAndPort.fromString(cluster.getInvite().getBootstrapAddresses().get(0)).getPort();
+      cluster.stopNode(0);
+
+      try (PortReservation other =
+          PortReservation.reservePorts(InetAddress.getLoopbackAddress(), port, 1)) {
+        assertThat(other.getFirstPort()).isGreaterThan(port);
+      }
+      assertThat(port).as("below the ephemeral ports").isLessThan(32_768);
     }
   }
 

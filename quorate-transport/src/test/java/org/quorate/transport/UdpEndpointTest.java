@@ -129,8 +129,8 @@ class UdpEndpointTest {
 
   @Test
   void reportsPortInUseAndReleasesPortOnClose() throws Exception {
-    Member first = new Member(LOOPBACK, 0);
-    int port = first.getPeer().address().getPort();
+    int port = PortReservation.reservePorts(InetAddress.getByName(LOOPBACK), 1).getFirstPort();
+    Member first = new Member(LOOPBACK, port);
 
     assertThatThrownBy(() -> new Member(LOOPBACK, port))
         .isInstanceOf(BindException.class)

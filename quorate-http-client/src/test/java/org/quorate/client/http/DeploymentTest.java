@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +38,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.RecordClient;
 import org.quorate.client.UnavailableException;
+import org.quorate.transport.PortReservation;
 
 /** The client against real gateway and nginx processes. */
 @Tag("slow")
@@ -199,8 +199,9 @@ class DeploymentTest extends NetworkTest {
         "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out certificate.pem";
     assertThat(startProcess(openssl.split(" ")).waitFor()).isZero();
     int port;
-    try (ServerSocket unused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = unused.getLocalPort();
+    try (PortReservation ports =
+        PortReservation.reservePorts(InetAddress.getLoopbackAddress(), 1)) {
+      port = ports.getFirstPort();
     }
     String location =
         Files.readString(Path.of("../release/nginx-location.conf"))

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.TestNodes;
 import org.quorate.protocol.runtime.CorruptStoreException;
 
 /** Reads fail with EIO, for a while or for good, and no byte of the store has changed. */
@@ -192,12 +193,7 @@ class ReadErrorTest {
   @ValueSource(ints = {1, 2})
   void nodeKeepsStoreAfterOneFailedRead(int failingReadNumber, @TempDir Path nodeDirectory)
       throws IOException {
-    NodeConfig config =
-        NodeConfig.newBuilder()
-            .setDataDirectory(nodeDirectory)
-            .setListenAddress("127.0.0.1:0")
-            .setStorageEngine(engine)
-            .build();
+    NodeConfig config = TestNodes.createConfig(nodeDirectory).setStorageEngine(engine).build();
     QuorateNode.createSingleNodeNetwork(config);
     AtomicInteger readCount = new AtomicInteger();
     engine.isQueryFailing =

@@ -3,23 +3,16 @@ package org.quorate.testkit.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Streams;
-import com.google.common.io.Closer;
 import com.google.common.io.Files;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.SocketException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import org.quorate.transport.PortReservation;
 
 /**
  * The files and addresses of a {@link LocalCluster}.
@@ -33,13 +26,6 @@ public record ClusterLayout(Path directory, AddressRange hosts, int basePort, in
 
   private static final long MIN_NODE_MEBIBYTES = 100;
   private static final int MAX_PORT = 65_535;
-
-  // These ports lie below the range from which Linux, macOS and Windows give ports to clients.
-  private static final int MIN_AUTOMATIC_PORT = 10_000;
-  private static final int MAX_AUTOMATIC_PORT = 30_000;
-
-  /** Keeps the sockets of reserved ports from being collected. Bounded by the number of ports. */
-  private static final Queue<Closer> RESERVATIONS = new ConcurrentLinkedQueue<>();
 
   /** Validates the fields. */
   public ClusterLayout {
@@ -65,10 +51,9 @@ public record ClusterLayout(Path directory, AddressRange hosts, int basePort, in
   /** Returns a layout on a random range of free ports, which are reserved for this process. */
   public static ClusterLayout createOnFreePorts(Path directory, InetAddress host, int nodeCount)
       throws IOException {
-    int firstPort = new SecureRandom().nextInt(MIN_AUTOMATIC_PORT, MAX_AUTOMATIC_PORT);
-    ClusterLayout candidate = new ClusterLayout(directory, host, firstPort, nodeCount);
-    return new ClusterLayout(
-        directory, host, candidate.findFreePorts(firstPort, nodeCount), nodeCount);
+    ClusterLayout validated = new ClusterLayout(directory, host, /* basePort= */ 1, nodeCount);
+    int basePort = PortReservation.reservePorts(host, validated.nodeCount()).getFirstPort();
+    return new ClusterLayout(directory, host, basePort, nodeCount);
   }
 
   /**
@@ -112,34 +97,5 @@ public record ClusterLayout(Path directory, AddressRange hosts, int basePort, in
     List<File> roots =
         IntStream.range(0, nodeCount).mapToObj(index -> getNodeDirectory(index).toFile()).toList();
     return Streams.stream(Files.fileTraverser().breadthFirst(roots)).mapToLong(File::length).sum();
-  }
-
-  /**
-   * Reserves {@code count} consecutive free ports at or above {@code minPort}, and returns the
-   * first.
-   *
-   * <p>A node's UDP port is unbound before its start and after a kill. The TCP port of the same
-   * number therefore stays bound until this process exits, and every caller skips such a port.
-   */
-  int findFreePorts(int minPort, int count) throws IOException {
-    int firstPort = minPort;
-    Closer reservations = Closer.create();
-    for (int port = minPort; port <= MAX_PORT; port++) {
-      try {
-        reservations.register(new Socket()).bind(new InetSocketAddress(hosts.first(), port));
-        new DatagramSocket(port, hosts.first()).close();
-      } catch (SocketException exception) {
-        reservations.close();
-        firstPort = port + 1;
-      }
-      if (port + 1 - firstPort == count) {
-        RESERVATIONS.add(reservations);
-        return firstPort;
-      }
-    }
-    reservations.close();
-    throw new IOException(
-        "cannot bind %d consecutive UDP ports of %s from port %d"
-            .formatted(count, hosts.first().getHostAddress(), minPort));
   }
 }

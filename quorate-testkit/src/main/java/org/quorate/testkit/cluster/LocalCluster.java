@@ -37,6 +37,7 @@ import org.quorate.node.QuorateNode;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.files.DurableFiles;
+import org.quorate.transport.PortReservation;
 
 /**
  * Runs nodes as child processes, which exit when this process does. Thread-safe. A node that exits
@@ -208,7 +209,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Kills a node if it is running, and starts it with the same disk on a port not used before. */
   public synchronized void restartAtNewAddress(int index) throws IOException {
-    ports[index] = layout.findFreePorts(nextUnusedPort, 1);
+    ports[index] =
+        PortReservation.reservePorts(layout.hosts().first(), nextUnusedPort, 1).getFirstPort();
     nextUnusedPort = ports[index] + 1;
     restartNode(index);
   }
