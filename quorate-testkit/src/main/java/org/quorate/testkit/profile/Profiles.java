@@ -38,6 +38,8 @@ public final class Profiles {
           "skewed",
           "hot-record",
           "sell-out",
+          "large-values",
+          "many-records",
           "loopback",
           "scale-out",
           "standard-churn",
