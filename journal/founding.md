@@ -43,5 +43,5 @@ With the permit and the earlier streams, seeds 43, 91, 99, 930647, 960116, 96312
 
 - The first version wrote the next permit while the event loop still ran, so a founding could follow it. The permit is now written after the loop has ended.
 - It also overwrote an unused permit, and left a surplus one beside a running founder. Either stayed valid in a snapshot. An independent, model-run test found both by reading.
-- A SIGTERM was not always an orderly stop: `node` installed its handler only after the siblings had started. SIGHUP still counts as a crash.
+- A SIGTERM was not always an orderly stop: `node` installed its handler only after the siblings had started. SIGHUP counted as a crash until `StopSignal` handled it too.
 - `RandomConflictRecoveryTest` needs four conflicts, and one of five runs had one. With the permit, none of its seeds up to 400 had: all its conflicts had come from this cause. It now starts single-node networks.

@@ -6,14 +6,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import sun.misc.Signal;
 
-/** SIGINT and SIGTERM as a future. Unlike a shutdown hook, it lets a command set its exit code. */
+/**
+ * The signals that stop a JVM, as a future. Unlike a shutdown hook, it lets a command set its exit
+ * code.
+ */
 final class StopSignal {
+  /** Windows has no SIGHUP. The JVM keeps ignoring a signal that {@code nohup} has disabled. */
+  private static final List<String> SIGNAL_NAMES =
+      System.getProperty("os.name").startsWith("Windows")
+          ? List.of("INT", "TERM")
+          : List.of("INT", "TERM", "HUP");
+
   private StopSignal() {}
 
   /** Replaces the JVM's handlers, and returns a future of the first signal's name. */
   static CompletableFuture<String> installHandlers() {
     CompletableFuture<String> signalName = new CompletableFuture<>();
-    for (String name : List.of("INT", "TERM")) {
+    for (String name : SIGNAL_NAMES) {
       Signal.handle(new Signal(name), signal -> signalName.complete("SIG" + name));
     }
     return signalName;

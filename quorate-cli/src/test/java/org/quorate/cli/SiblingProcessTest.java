@@ -93,8 +93,9 @@ class SiblingProcessTest {
     verifyValuesAtOtherMachine();
   }
 
-  @Test
-  void signalWhileSiblingsStartKeepsFoundingPermit() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"TERM", "HUP"})
+  void signalWhileSiblingsStartKeepsFoundingPermit(String signalName) throws Exception {
     directory = root.resolve("founder");
     verifySuccess("init", "--data-directory=" + directory, "--listen=127.0.0.1:" + basePort);
     Process process =
@@ -108,8 +109,9 @@ class SiblingProcessTest {
       Thread.sleep(1);
     }
 
-    stopProcess(process);
+    new ProcessBuilder("sh", "-c", "kill -s " + signalName + " " + process.pid()).start().waitFor();
 
+    assertThat(process.waitFor()).isZero();
     assertThat(directory.resolve("founding")).exists();
   }
 
