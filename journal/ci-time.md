@@ -73,7 +73,7 @@ The change broke 4 of 1,431 test methods, and spared 3 of 743 mutants. Each had 
 | Scenario | It now forces |
 |---|---|
 | `FailedResolverScenarioTest` | That the resolver is its own learner, and does not have the first rank |
-| `LockGrantScenarioTest` | That two owners resume 100 ms apart. At one instant they start two terms, and their election is repeated only after 3.5 to 6 s |
+| `LockGrantScenarioTest` | Nothing. It had found a bug: two owners that resumed at one instant started two terms, and the higher ballot gave up after preempting the lower. The next election followed after 3.5 to 6 s. A phase now repeats at once in the later term |
 | `OverloadScenarioTest` | That the mean limit of every owner has reached 0 |
 | `ReplacedConfigurationScenarioTest` | That the client's report reaches the founder |
 | `FormerOwnerScenarioTest` | That the owners still hold the lock when they crash |

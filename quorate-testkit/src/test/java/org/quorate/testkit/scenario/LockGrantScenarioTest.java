@@ -194,11 +194,8 @@ class LockGrantScenarioTest extends Scenario {
   /** Restarts two owners, which elect a successor after a merge from {@link #nodeC}. */
   private void resumeMajority() {
     long epoch = getRoute().getEpoch();
-    nodeB.crash();
     nodeA.restart();
-    // Owners that resume at one instant start two terms. Their election then outlasts a call.
-    cluster.runFor(Duration.ofMillis(100));
-    nodeB.start();
+    nodeB.restart();
     awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
   }
 

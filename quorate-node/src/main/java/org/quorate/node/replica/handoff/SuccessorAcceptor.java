@@ -49,6 +49,7 @@ public final class SuccessorAcceptor {
     if (replica.getMissingOutcomes() != null || context.store().isBacklogged()) {
       return;
     }
+    replica.raiseTerm(request.getTerm());
     boolean isGranted = request.getBallot() >= replica.getStored().getPromisedBallot();
     if (isGranted) {
       RoleState.Builder state =

@@ -77,7 +77,10 @@ final class SuccessorElection {
     grants.clear();
     failureCount = 0;
     SuccessorRequest.Builder request =
-        SuccessorRequest.newBuilder().setRole(replica.getId()).setBallot(ballot);
+        SuccessorRequest.newBuilder()
+            .setRole(replica.getId())
+            .setBallot(ballot)
+            .setTerm(replica.getVoter().getTerm());
     if (successors != null) {
       request.setSuccessors(successors);
     }
@@ -102,8 +105,10 @@ final class SuccessorElection {
       return;
     }
     grants.add(message.getSuccessorReply());
+    replica.raiseTerm(message.getSuccessorReply().getTerm());
     if (message.getSuccessorReply().getTerm() != grants.get(0).getTerm()) {
-      failElection();
+      // This ballot may have preempted every other, so the phase repeats in the later term.
+      startPhase(proposed);
       return;
     }
     if (grants.size() < replica.getQuorumSize()) {
