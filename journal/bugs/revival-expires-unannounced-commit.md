@@ -7,8 +7,7 @@ before a recovery has run, as by `recover` after a move of all stores or by `rec
 A restart, a handoff or an adoption keeps the commit, and so does a revival of a conditional proposal that a quorum of the merged stores has accepted.
 
 If a record in a healthy shard has applied the commit and changed again, and its owners have forgotten the outcome, the attempt applies in part.
-By reading, an adoption does the same if that record's owners were all replaced while the decision shard was down, because a handoff does not pass on the ring of applied commits.
-The comparison of the copies cannot be relied on to notice that. No test shows it.
+[An adoption can do the same](adoption-misses-applied-commit.md).
 
 **Cause.** The stores have `STAGED` and every write. They had exactly the same rows just before a renunciation, after which the ID was refused.
 A restored store can be undetectable, so a revival that committed on quorums of writes could silently commit a refused ID.

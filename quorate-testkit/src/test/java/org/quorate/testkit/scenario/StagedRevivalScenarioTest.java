@@ -11,6 +11,7 @@ import static org.quorate.testkit.scenario.StagedMessages.STAGED_ACCEPT;
 import static org.quorate.testkit.scenario.StagedMessages.VOTE_COPY;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -66,29 +67,11 @@ final class StagedRevivalScenarioTest extends ShardedScenario {
   @Test
   void recoveryCommitsAfterAppliedKeyHasChangedAgain() {
     startShardedCluster(createSettings());
-    dropMessages(VOTE_COPY);
-    MessageRule recovery = dropMessages(Messages.RECOVERY);
-    MessageRule outcomes = dropMessages(Messages.OUTCOME.and(matchRecipients(decisionOwners)));
-    SimulatedClient client = addClient();
-    List<Envelope> announcements = watchMessages(Messages.OUTCOME.and(matchSenders(client)));
-    Call call = startBlindTransfer(client);
-    assertCommitted(call);
-    for (SimulatedNode owner : keyOwners) {
-      client
-          .getSession()
-          .getContext()
-          .send(owner.getHost().getPeer(), announcements.get(0).message().toBuilder());
-    }
-    waitUntil(() -> keyOwners.stream().allMatch(n -> getStoredRecord(n, KEY).getVersion() == 2));
-    client.crash();
-    SimulatedClient writer = addClient();
-    assertCommitted(startCommit(writer, createIdInShardOf(writer, KEY), createBlindPut("3")));
-    runSeconds(2);
+    Call call = overwriteAppliedKeyOfUndecidedTransfer();
     keyOwners.forEach(SimulatedNode::restart);
     runSeconds(10);
 
-    recovery.remove();
-    outcomes.remove();
+    removeNetworkFaults();
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
     verifyRecords(Map.of(KEY, createValue(3, "3"), otherKey, createValue(2, "13")));
@@ -202,13 +185,32 @@ final class StagedRevivalScenarioTest extends ShardedScenario {
   @Test
   void adoptionKeepsUnannouncedCommit() {
     Call call = commitWithoutAnnouncement();
-    cluster.getNodes().forEach(node -> node.restoreFiles(node.captureDisk()));
-    cluster.getNodes().forEach(SimulatedNode::adoptStore);
 
-    startAllNodes();
+    adoptAllStores();
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
     assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "7");
+  }
+
+  @Test
+  @ExpectedToFail(value = "adoption-misses-applied-commit", withExceptions = KnownBugError.class)
+  void adoptionKeepsCommitThatOnlyReplacedOwnersHaveApplied() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    Call call = overwriteAppliedKeyOfUndecidedTransfer();
+    for (List<SimulatedNode> minority : Lists.partition(keyOwners, 3)) {
+      minority.forEach(SimulatedNode::wipeDisk);
+      minority.forEach(SimulatedNode::start);
+      cluster.waitUntilSettled();
+    }
+
+    adoptAllStores();
+
+    Outcome outcome = resolveOutcome(call.id());
+    Map<String, String> values = cluster.readRecords(List.of(KEY, otherKey));
+    KnownBugError.throwIf(
+        outcome == Outcome.EXPIRED && values.equals(Map.of(KEY, "3", otherKey, "10")));
+    assertThat(outcome).isEqualTo(Outcome.COMMITTED);
+    assertThat(values).isEqualTo(Map.of(KEY, "3", otherKey, "13"));
   }
 
   /** The copies are those of a reported commit in a clean move, which has to stay. */
@@ -231,9 +233,7 @@ final class StagedRevivalScenarioTest extends ShardedScenario {
     assertCommitted(other);
     runSeconds(1);
     QuorumOrigin origin = getOrigin();
-    cluster.getNodes().forEach(node -> node.restoreFiles(node.captureDisk()));
-    cluster.getNodes().forEach(SimulatedNode::adoptStore);
-    startAllNodes();
+    adoptAllStores();
     assertThat(resolveOutcome(other.id())).isEqualTo(Outcome.COMMITTED);
     cluster.waitUntilSettled();
     SimulatedClient client = addClient();
@@ -257,6 +257,35 @@ final class StagedRevivalScenarioTest extends ShardedScenario {
     Envelope reply = awaitMessage(matchKind(Message.BodyCase.STAGED_WRITE_REPLY));
     assertThat(reply.message().getStagedWriteReply().getState())
         .isEqualTo(StagedWriteReply.State.LOST);
+  }
+
+  /** Only the owners of {@link #KEY} learn the commit, and that record then changes again. */
+  private Call overwriteAppliedKeyOfUndecidedTransfer() {
+    dropMessages(VOTE_COPY);
+    dropMessages(Messages.RECOVERY);
+    dropMessages(Messages.OUTCOME.and(matchRecipients(decisionOwners)));
+    SimulatedClient client = addClient();
+    List<Envelope> announcements = watchMessages(Messages.OUTCOME.and(matchSenders(client)));
+    Call call = startBlindTransfer(client);
+    assertCommitted(call);
+    for (SimulatedNode owner : keyOwners) {
+      client
+          .getSession()
+          .getContext()
+          .send(owner.getHost().getPeer(), announcements.get(0).message().toBuilder());
+    }
+    waitUntil(() -> keyOwners.stream().allMatch(n -> getStoredRecord(n, KEY).getVersion() == 2));
+    client.crash();
+    SimulatedClient writer = addClient();
+    assertCommitted(startCommit(writer, createIdInShardOf(writer, KEY), createBlindPut("3")));
+    runSeconds(2);
+    return call;
+  }
+
+  private void adoptAllStores() {
+    cluster.getNodes().forEach(node -> node.restoreFiles(node.captureDisk()));
+    cluster.getNodes().forEach(SimulatedNode::adoptStore);
+    startAllNodes();
   }
 
   private QuorumOrigin getOrigin() {
