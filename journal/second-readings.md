@@ -191,10 +191,10 @@ An independent, model-run review read each changed test, checker, mutation and C
 |---|---|---|
 | `RevivedAcceptScenarioTest`, `RevivedOutcomeScenarioTest` | They ran only with conditions, so none of their 74 cases revived a staged commit | Done: a subclass of each runs them staged. Run: 72 pass, and two are `revival-expires-unannounced-commit` |
 | Two tests of `UnopenedRevivalScenarioTest` | They ran only with conditions, and had no staged twin | Done: one runs in both modes. The other's twin is an expected failure, which checks that the lost commit is expired |
-| `KnownIssues.EXPIRED_COMMIT` | It excused an expired staged commit in a run with no revival and no fork | Done: it needs one of them. It still does not check that no owner knew the commit |
+| `KnownIssues.EXPIRED_COMMIT` | It excused an expired staged commit in a run with no revival and no fork | Done: it needs one of them. No running node may have sent or received the commit either |
 | `RandomRevivalTest`, `lostProofIds` | It also excused conditional and carried proposals | Done: an owner must have accepted `STAGED` |
 | `LoadStepScenarioTest` | `locks_broken` omits the breaks of staged writes. Run: 8 ballots break 1 write in 1,168 staged attempts | Done: ballots stay below 5% of them |
-| `LockGrantScenarioTest` | Run: if two owners resume at one instant, the call is still refused. That is permitted, since a majority was down, but no test shows the [slow election](ci-time.md) | Repeat the election sooner, and restore the setup |
+| `LockGrantScenarioTest` | Run: if two owners resume at one instant, the call is still refused. That is permitted, since a majority was down, but no test shows the [slow election](ci-time.md) | Done: the election repeats at once, and the setup is restored |
 
 | Accepted | Verdict |
 |---|---|
@@ -206,3 +206,17 @@ An independent, model-run review read each changed test, checker, mutation and C
 | Mutations | None is removed. 37 now name a table test, so they no longer show that their scenarios, which remain, detect them |
 | `.ci/run` and its runner | Every test class is still in a step, and the static checks cover every module |
 | Benchmark shares without nodes | They end an outage when its victims answer, or after 2 minutes, as a share with nodes does |
+
+## IDs that only an outage's victims know
+
+`SettlementObserver` restarts the 30 s at the end of an outage if the call ended within 5 s of its start and every known lock is at a victim. Extending that to `kill_zone` removed a
+[violation of 103 s](zones.md). An independent, model-run reading compared it with the [guarantees](../docs/guarantees.md#assumptions).
+
+The extension holds. Its victims are the nodes that are killed, and an ID with no lock at a surviving node needs no outcome once its client has exited. The exemption itself excused too much, for every kind of outage:
+
+| It excused | The promise | Now |
+|---|---|---|
+| Every call of that client during the outage, since it recorded the client as cut off | It covers one ID | It records the smallest shard around the receipt (`excusesNoOtherIdOfSameClient`) |
+| An ID whose client had got an unknown result | That client aborts it after 20 s | Only a vanished coordinator counts (`excusesNoIdWhoseClientGotUnknownResult`) |
+
+One gap remains: the observer knows a lock only from its grant, so it excuses an ID if every surviving owner's grant is lost.

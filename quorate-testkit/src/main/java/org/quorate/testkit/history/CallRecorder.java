@@ -21,6 +21,7 @@ public final class CallRecorder {
   private long executionStartMicros;
   private long readEndMicros;
   private long endMicros = Operation.NEVER;
+  private boolean hasResult;
 
   CallRecorder(HistoryRecorder recorder, long client, TransactionId id) {
     this.recorder = recorder;
@@ -75,7 +76,13 @@ public final class CallRecorder {
     return endMicros;
   }
 
+  /** Returns whether the call has ended with a result, which may be unknown. */
+  public synchronized boolean hasResult() {
+    return hasResult;
+  }
+
   private synchronized void finishCall(CallResult result) {
+    hasResult = result != CallResult.NONE;
     startExecution();
     endMicros = Math.min(endMicros, recorder.getMicros());
     recorder.finishCall(

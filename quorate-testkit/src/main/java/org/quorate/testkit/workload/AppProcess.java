@@ -28,7 +28,7 @@ final class AppProcess extends ForwardingNetwork implements Scheduler {
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private final List<Runnable> heldLockRequests = new ArrayList<>();
   private final Set<Long> lockRequestIds = new HashSet<>();
-  private CallGrants grants = new CallGrants(-1);
+  private CallGrants grants = new CallGrants();
   private @Nullable BookingTimer bookingTimer;
   private boolean suspended;
   private Runnable onSuspension = () -> {};

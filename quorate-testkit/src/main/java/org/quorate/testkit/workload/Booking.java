@@ -201,7 +201,7 @@ final class Booking implements TransactionBody {
 
   private void startCall(Client client, TransactionId id, long timeoutMillis) {
     // A retry has the same ID, so the first call's locks count for it.
-    CallGrants grants = call == null ? new CallGrants(client.getId()) : call.grants();
+    CallGrants grants = call == null ? new CallGrants() : call.grants();
     Call started = new Call(client, id, workload.recorder().startCall(client.getId(), id), grants);
     call = started;
     client.getProcess().startCall(grants);

@@ -14,16 +14,7 @@ import org.quorate.protocol.wire.Vote;
  * Thread-safe.
  */
 final class CallGrants {
-  private final long clientId;
   private final Set<ByteString> ownerKeys = new HashSet<>();
-
-  CallGrants(long clientId) {
-    this.clientId = clientId;
-  }
-
-  long getClientId() {
-    return clientId;
-  }
 
   /** Counts a reply to one of the call's lock requests. */
   synchronized void addReply(Peer sender, Message reply) {

@@ -38,7 +38,7 @@ final class PublicClient extends ClientInstrumentation {
   private final QuorateClient client;
   private final Watchers.@Nullable Watcher watcher;
   private @Nullable Device device;
-  private volatile CallGrants grants = new CallGrants(-1);
+  private volatile CallGrants grants = new CallGrants();
 
   PublicClient(
       long id,
@@ -99,7 +99,7 @@ final class PublicClient extends ClientInstrumentation {
         .loop()
         .execute(
             () -> {
-              grants = new CallGrants(id);
+              grants = new CallGrants();
               getDevice().process().startCall(grants);
               getDevice().process().setTimer(timer);
             });

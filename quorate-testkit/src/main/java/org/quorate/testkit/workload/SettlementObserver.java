@@ -1,14 +1,16 @@
 package org.quorate.testkit.workload;
 
+import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.testkit.history.CallRecorder;
-import org.quorate.testkit.history.ClientRange;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.profile.NetworkProfile;
 
@@ -83,6 +85,7 @@ final class SettlementObserver {
   private final class Observation {
     private final TransactionId id;
     private final CallGrants grants;
+    private final boolean hasResult;
     private final String group;
     private final Measurements measurements;
 
@@ -105,6 +108,7 @@ final class SettlementObserver {
       this.silentMicros = call.getEndMicros();
       this.limitStartMicros = silentMicros;
       this.grants = grants;
+      this.hasResult = call.hasResult();
       this.group = group;
       this.measurements = measurements;
     }
@@ -165,9 +169,12 @@ final class SettlementObserver {
       }
     }
 
+    /** A client that has got an unknown result has to abort the ID itself. */
     private boolean isKnownOnlyToVictims(OutageLog.Entry outage) {
       long leadMicros = outage.interval().startMicros() - silentMicros;
-      return Math.abs(leadMicros) < MAX_REPORT_MICROS && grants.isKnownOnlyTo(outage.isVictim());
+      return !hasResult
+          && Math.abs(leadMicros) < MAX_REPORT_MICROS
+          && grants.isKnownOnlyTo(outage.isVictim());
     }
 
     /** Resolving the ID now would hide whether it settles by itself once {@code outage} is over. */
@@ -179,15 +186,17 @@ final class SettlementObserver {
       limitStartMicros = outage.endMicros().join();
 
       if (isKnownOnlyToVictims(outage)) {
-        // Only victims know the ID, which is as if its coordinator had been cut off with them.
+        // Only victims know the ID. The smallest shard around its receipt excuses no other ID.
+        long position =
+            Keys.computePosition(Keys.getReceiptKey(ByteString.copyFrom(id.toByteArray())));
         workload
             .recorder()
             .recordOperation(
                 new Operation.PartialOutage(
                     silentMicros,
                     limitStartMicros,
-                    List.of(),
-                    List.of(new ClientRange(grants.getClientId(), grants.getClientId()))));
+                    List.of(Shards.getShardAt(position, Shards.MAX_DEPTH)),
+                    List.of()));
       }
       schedulePoll(0);
     }

@@ -9,18 +9,22 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.testkit.bench.BenchmarkSettings;
 import org.quorate.testkit.bench.SimulatedTestbed;
 import org.quorate.testkit.history.CallRecorder;
+import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.history.HistoryRecorder;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.check.HistoryChecker;
@@ -29,6 +33,7 @@ import org.quorate.testkit.profile.Profiles;
 
 /** A coordinator vanishes after it has reached one owner, which a partition cuts off for 45 s. */
 class SettlementObserverTest {
+  private static final long COORDINATOR_ID = 1;
   private static final List<String> KEYS = List.of("key");
 
   private final List<Operation> operations = new ArrayList<>();
@@ -47,12 +52,51 @@ class SettlementObserverTest {
 
   @Test
   void postponesDeadlineIfObservationStartsAfterEndOfCall() throws IOException {
+    CallRecorder call = observeOrphan(CallRecorder::finishWithoutResult);
+
+    Operation.Settlement settlement =
+        Iterables.getOnlyElement(Iterables.filter(operations, Operation.Settlement.class));
+    assertThat(settlement.outcome()).isEqualTo(Outcome.ABORTED);
+    assertThat(settlement.earliestMicros()).isGreaterThan(call.getEndMicros() + 30_000_000);
+    assertThat(HistoryChecker.checkOperations(operations).violations()).isEmpty();
+  }
+
+  @Test
+  void excusesNoOtherIdOfSameClient() throws IOException {
+    long endMicros = observeOrphan(CallRecorder::finishWithoutResult).getEndMicros() + 1;
+    UUID id = new UUID(1, 2);
+
+    operations.add(
+        new Operation.Call(COORDINATOR_ID, id, endMicros, endMicros, CallResult.NONE, List.of()));
+    operations.add(
+        new Operation.Settlement(
+            id, endMicros + 40_000_000, endMicros + 50_000_000, Outcome.ABORTED));
+
+    assertLateSettlement();
+  }
+
+  @Test
+  void excusesNoIdWhoseClientGotUnknownResult() throws IOException {
+    observeOrphan(call -> call.finishWithResult(new TransactionResult.Unknown(call.getId())));
+
+    assertLateSettlement();
+  }
+
+  private void assertLateSettlement() {
+    assertThat(HistoryChecker.checkOperations(operations).violations())
+        .singleElement()
+        .asString()
+        .contains("was unsettled at");
+  }
+
+  private CallRecorder observeOrphan(Consumer<CallRecorder> finishCall) throws IOException {
     testbed.waitUntilReady();
-    Client coordinator = createClient(1);
+    Client coordinator = createClient(COORDINATOR_ID);
     Client reader = createClient(2);
     PeerSample victims = findVictims(coordinator, reader);
-    CallGrants grants = new CallGrants(coordinator.getId());
+    CallGrants grants = new CallGrants();
     CallRecorder call = leaveOrphan(coordinator, victims, grants);
+    finishCall.accept(call);
     // A real clock advances between two statements, and the simulated one does not.
     waitMillis(1);
 
@@ -61,12 +105,7 @@ class SettlementObserverTest {
         .observeSettlement(call, grants, "vanished", new Measurements());
     runPartition(victims);
     waitMillis(35_000);
-
-    Operation.Settlement settlement =
-        Iterables.getOnlyElement(Iterables.filter(operations, Operation.Settlement.class));
-    assertThat(settlement.outcome()).isEqualTo(Outcome.ABORTED);
-    assertThat(settlement.earliestMicros()).isGreaterThan(call.getEndMicros() + 30_000_000);
-    assertThat(HistoryChecker.checkOperations(operations).violations()).isEmpty();
+    return call;
   }
 
   private Client createClient(long id) throws IOException {
@@ -117,7 +156,6 @@ class SettlementObserverTest {
     waitMillis(2_000);
     assertThat(grants.isKnownOnlyTo(victims::containsPeer)).isTrue();
     client.getProcess().suspend();
-    call.finishWithoutResult();
     return call;
   }
 

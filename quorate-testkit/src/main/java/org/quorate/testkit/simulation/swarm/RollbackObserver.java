@@ -1,7 +1,8 @@
 package org.quorate.testkit.simulation.swarm;
 
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Range;
-import com.google.common.collect.Sets;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,6 +17,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
@@ -61,7 +63,12 @@ final class RollbackObserver implements MessageObserver {
   private final Map<Long, ByteString> transactionIdsByAttemptId = new HashMap<>();
   private final Map<Rollback, Long> replyCountsByRollback = new LinkedHashMap<>();
   private final Set<ByteString> stagedIds = new HashSet<>();
-  private final Set<ByteString> expiredIds = new HashSet<>();
+  private final Map<ByteString, Boolean> isUnannouncedByExpiredId = new HashMap<>();
+
+  /** The nodes that have sent or received the COMMIT of each ID. */
+  private final SetMultimap<ByteString, SimulatedHost> informedHostsById =
+      LinkedHashMultimap.create();
+
   private boolean hasRevival;
   private long triggerReplyIndex = Long.MAX_VALUE;
   private List<Route> stoppedRoutes = List.of();
@@ -140,8 +147,9 @@ final class RollbackObserver implements MessageObserver {
       stagedIds.add(id);
     } else if (Records.expiresTransaction(message.getRegisterReply().getRegister().getAccepted())
         && (hasRevival || !replyCountsByRollback.isEmpty())) {
-      expiredIds.add(id);
+      isUnannouncedByExpiredId.computeIfAbsent(id, this::isUnannounced);
     }
+    recordCommit(sender, message);
     for (Voter voter : listVoters(message)) {
       Reply reply = addReply(voter);
       latestReplies.put(sender, reply);
@@ -156,6 +164,9 @@ final class RollbackObserver implements MessageObserver {
   /** The reply to a pin names no voter, so the owner is asked, outside its task. */
   @Override
   public void observeDelivery(Envelope envelope) {
+    if (!envelope.recipient().isOutboundOnly()) {
+      recordCommit(envelope.recipient(), envelope.message());
+    }
     if (envelope.message().hasPinRequest() && !replyCountsByRollback.isEmpty()) {
       cluster.getQueue().scheduleMicros(0, () -> recordPin(envelope));
     }
@@ -173,10 +184,15 @@ final class RollbackObserver implements MessageObserver {
     return answers.stream().filter(answer -> isForked(answer.reply(), chosen)).toList();
   }
 
-  /** Returns the answers about staged attempts whose ID expired after a revival or a fork. */
+  /**
+   * Returns the answers about staged attempts whose ID expired after a revival or a fork, while no
+   * running node knew the commit.
+   */
   List<Answer> listExpiredAnswers() {
-    Set<ByteString> ids = Sets.intersection(stagedIds, expiredIds);
-    return answers.stream().filter(answer -> ids.contains(answer.transactionId())).toList();
+    return answers.stream()
+        .filter(answer -> stagedIds.contains(answer.transactionId()))
+        .filter(answer -> isUnannouncedByExpiredId.getOrDefault(answer.transactionId(), false))
+        .toList();
   }
 
   /**
@@ -206,6 +222,21 @@ final class RollbackObserver implements MessageObserver {
           }
         });
     return erased;
+  }
+
+  private void recordCommit(SimulatedHost host, Message message) {
+    AttemptOutcome outcome =
+        message.hasOutcomeReply() ? message.getOutcomeReply() : message.getOutcomeAnnouncement();
+    if (Records.isCommit(outcome.getDecision())) {
+      ByteString id = outcome.getTransactionId();
+      informedHostsById.put(memberIdsByDelegateId.getOrDefault(id, id), host);
+    }
+  }
+
+  /** A node that has lost the outcome in a crash still counts, which errs toward a failed run. */
+  private boolean isUnannounced(ByteString id) {
+    return cluster.getRunningNodes().stream()
+        .noneMatch(node -> informedHostsById.containsEntry(id, node.getHost()));
   }
 
   private void recordPin(Envelope request) {

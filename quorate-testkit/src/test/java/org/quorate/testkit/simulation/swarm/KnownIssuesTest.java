@@ -9,17 +9,21 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
 import org.quorate.testkit.simulation.runtime.SimulationFailure;
 import org.quorate.testkit.simulation.swarm.RollbackObserver.Rollback;
 
@@ -64,6 +68,21 @@ class KnownIssuesTest {
     stopFork();
 
     assertAttribution(KnownIssues.FORK);
+  }
+
+  @Test
+  void attributesExpiryOfUnannouncedCommit() {
+    expireCommit(announcement -> {});
+
+    assertAttribution(KnownIssues.EXPIRED_COMMIT);
+  }
+
+  /** Only the observer sees the announcements, as if the revival had ignored them. */
+  @Test
+  void rejectsExpiryOfAnnouncedCommit() {
+    expireCommit(rollbacks::observeDelivery);
+
+    assertRejection("history_");
   }
 
   @Test
@@ -252,6 +271,34 @@ class KnownIssuesTest {
   private void recordTrigger(long captureMicros) {
     rollbacks.recordTrigger(
         new Rollback(nodeA.getHost(), Range.closed(captureMicros, cluster.getQueue().getMicros())));
+  }
+
+  /** Moves all stores after a staged commit, of which no node has seen a proof or an outcome. */
+  private void expireCommit(Consumer<Envelope> announcementObserver) {
+    MessageRule evidence =
+        cluster.dropMessages(
+            envelope -> {
+              Message message = envelope.message();
+              if (message.hasOutcomeAnnouncement()) {
+                announcementObserver.accept(envelope);
+              }
+              return message.hasOutcomeAnnouncement()
+                  || message.hasOutcomeRequest()
+                  || (!envelope.sender().isOutboundOnly()
+                      && !envelope.recipient().isOutboundOnly());
+            });
+    SimulatedClient client = cluster.addClient();
+    TransactionId id = client.createTransactionId();
+    TransactionRequest request = TransactionRequest.newBuilder().put(KEY, "second").build();
+    assertThat(client.startCommit(id, request).awaitResult().isCommitted()).isTrue();
+    cluster.runFor(Duration.ofMillis(100));
+    client.crash();
+    cluster.getNodes().forEach(node -> node.restoreFiles(node.captureDisk()));
+    evidence.remove();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(RESUMPTION_TIME);
+    assertThat(cluster.addClient().startRecovery().awaitResult().failures()).isEmpty();
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "first");
   }
 
   private void startMonitor() {
