@@ -61,6 +61,7 @@ Each file records one design decision: the problem, every option with its number
 - [Counting machines](counting-machines.md)
 - [A prefix chooses no chain](prefix-chooses-no-chain.md)
 - [Telling a restore in place from a chown](restored-files.md)
+- [A busy store does not sync its directory](lazy-directory-sync.md)
 - [A revival commits a minority's accept only with evidence](revived-accepts.md)
 
 ## Network and storage
