@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import org.quorate.protocol.wire.Vote;
+import com.google.common.collect.Iterables;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -79,6 +81,12 @@ public final class RecordLock {
   /** Returns a view of {@code messages}. */
   public static List<RecordLock> decodeAll(List<Lock> messages) {
     return Lists.transform(messages, RecordLock::decode);
+  }
+
+  /** Returns how many predecessors of {@code grant} its owner does not know to have committed. */
+  public static int countUndecidedPredecessors(Vote grant) {
+    return Iterables.size(
+        Iterables.filter(grant.getPredecessorsList(), other -> !decode(other.getLock()).isCommitted()));
   }
 
   public Lock encodeForStore() {

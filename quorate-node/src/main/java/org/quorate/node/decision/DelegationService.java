@@ -201,7 +201,7 @@ public final class DelegationService {
         }
         case OPEN, POLL, UNRECOGNIZED -> {
           if (call != null) {
-            call.restartPollTimer();
+            call.postponeRelease();
           }
           if (call != null && !isPastStartDeadline(request)) {
             call.extendTransfer();

@@ -1,5 +1,6 @@
 package org.quorate.node.record;
 
+import com.google.common.primitives.Ints;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.FluentIterable;
@@ -359,7 +360,10 @@ final class LockService {
       reportWait(replica, row);
       return hasLock(vote) || !Records.isRecordRead(entry)
           ? vote
-          : vote.toBuilder().setQueuePosition(countOlderCommits()).build();
+          : vote.toBuilder()
+              .setQueuePosition(row.countExclusiveLocks() + countOlderCommits())
+              .setTurnMillis(Ints.saturatedCast(locks.getMeanTurnMillis(row.getKey())))
+              .build();
     }
 
     @Override
@@ -381,13 +385,8 @@ final class LockService {
       if (vote.getKind() != previous.getKind()) {
         reportWait(replica, row);
       }
-      int undecidedCount =
-          Iterables.size(
-              Iterables.filter(
-                  vote.getPredecessorsList(),
-                  other -> !RecordLock.decode(other.getLock()).isCommitted()));
       boolean isChanged = !vote.equals(previous);
-      if (isChanged && undecidedCount <= Records.MAX_PREDECESSOR_COUNT) {
+      if (isChanged && RecordLock.countUndecidedPredecessors(vote) <= Records.MAX_PREDECESSOR_COUNT) {
         sendVotes(sender, message, ImmutableList.of(vote), budget);
       }
       return isFinal();

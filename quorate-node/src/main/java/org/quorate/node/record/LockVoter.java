@@ -56,6 +56,7 @@ final class LockVoter {
   private final LockTable locks;
   private final LockHolders holders;
   private final LockMemory memory;
+  private final ContendedKeys contendedKeys = new ContendedKeys();
 
   /** The timestamp of the version that a transaction last read from a key without writing. */
   private final Map<ByteString, Long> declinedTimestamps = new BoundedMap<>(MAX_DECLINED_KEY_COUNT);
@@ -126,6 +127,12 @@ final class LockVoter {
       locks.removeLock(row, request.getAttemptId());
     }
     Vote.Kind kind = classifyRequest(replica, row, request, entry, queue);
+    if (stored == null
+        && Records.isRecordRead(entry)
+        && row.hasOtherLock(request.getAttemptId())
+        && context.peer().isWideArea()) {
+      contendedKeys.recordCollision(row.getKey(), context.peer().getMonotonicMillis());
+    }
     Vote.Builder vote =
         Vote.newBuilder().setKey(row.getKey()).setVoter(replica.getVoter()).setKind(kind);
     if (kind == Vote.Kind.WAITING || kind == Vote.Kind.GRANTED) {
@@ -261,15 +268,21 @@ final class LockVoter {
   }
 
   /** A read lock would serialize the updates of a busy record. */
-  private static boolean prefersSharedLock(LiveRow row) {
-    return row.getLocks().size() >= Records.MAX_PREDECESSOR_COUNT
+  private boolean prefersSharedLock(LiveRow row) {
+    return row.getLocks().size() >= Records.MAX_PREDECESSOR_COUNT || isContended(row)
         || Iterables.any(row.getLocks(), RecordLock::isShared);
   }
 
+  private boolean isContended(LiveRow row) {
+    return contendedKeys.isContended(row.getKey(), context.peer().getMonotonicMillis());
+  }
+
   private Vote.Kind classifyReadLock(LiveRow row, LockRequest request, boolean hasOlderWaiter) {
-    int exclusiveCount = row.countExclusiveLocks();
+    // Behind two rivals, an attempt would hold its other keys for longer than a retry takes.
+    int maxPredecessorCount =
+        !request.getMayQueue() && isContended(row) ? 1 : Records.MAX_PREDECESSOR_COUNT;
     if (row.getLock(request.getAttemptId()) != null
-        || (exclusiveCount <= Records.MAX_PREDECESSOR_COUNT && !hasOlderWaiter)) {
+        || (row.countExclusiveLocks() <= maxPredecessorCount && !hasOlderWaiter)) {
       return Vote.Kind.GRANTED;
     }
     long timestamp = row.getRecord().getTimestamp();

@@ -27,11 +27,21 @@ final class KeyQueues {
   private static final long MAX_QUEUED_BYTES = 12 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 400;
 
+  /** The mean turn is a moving average over about this many turns. */
+  private static final int MAX_TURN_COUNT = 8;
+
   private record Entry(Ticket ticket, int byteCount, long expiryMillis) {}
 
   private static final class Queue {
     final NavigableMap<Ticket, Waiter> waiters = new TreeMap<>();
     final Map<Long, Entry> entriesById = new HashMap<>(2);
+    long turnStartMillis;
+    long meanTurnMillis;
+    int turnCount;
+
+    Queue(long nowMillis) {
+      turnStartMillis = nowMillis;
+    }
   }
 
   private final Environment environment;
@@ -56,7 +66,7 @@ final class KeyQueues {
       environment.counters().increment("queue_entries_shed");
       return;
     }
-    queue = queuesByKey.computeIfAbsent(key, unused -> new Queue());
+    queue = queuesByKey.computeIfAbsent(key, unused -> new Queue(environment.scheduler().getMonotonicMillis()));
     Entry entry =
         new Entry(
             ticket,
@@ -70,6 +80,24 @@ final class KeyQueues {
 
   boolean hasWaiters(ByteString key) {
     return queuesByKey.containsKey(key);
+  }
+
+  /** Notes that an exclusive lock on {@code key} has ended. */
+  void recordTurn(ByteString key) {
+    Queue queue = queuesByKey.get(key);
+    if (queue != null) {
+      long nowMillis = environment.scheduler().getMonotonicMillis();
+      queue.turnCount = Math.min(queue.turnCount + 1, MAX_TURN_COUNT);
+      queue.meanTurnMillis +=
+          (nowMillis - queue.turnStartMillis - queue.meanTurnMillis) / queue.turnCount;
+      queue.turnStartMillis = nowMillis;
+    }
+  }
+
+  /** One stalled lock would make a shorter series misleading. */
+  long getMeanTurnMillis(ByteString key) {
+    Queue queue = queuesByKey.get(key);
+    return queue == null || queue.turnCount < MAX_TURN_COUNT / 2 ? 0 : queue.meanTurnMillis;
   }
 
   void removeWaiter(ByteString key, long id) {

@@ -233,6 +233,9 @@ public final class LockTable {
       byteCount -= countBytes(lock) + (valueBytes == null ? 0 : valueBytes);
       store.delete(NodeStore.Table.LOCKS.createKey(attemptId, row.storageKey));
       removalListener.accept(attemptId);
+      if (!lock.isShared()) {
+        queues.recordTurn(row.key);
+      }
       rows.handleLockRemoval(row);
     }
   }
@@ -286,6 +289,11 @@ public final class LockTable {
 
   public boolean hasWaiters(ByteString key) {
     return queues.hasWaiters(key);
+  }
+
+  /** See {@code Vote.turn_millis}. */
+  public long getMeanTurnMillis(ByteString key) {
+    return queues.getMeanTurnMillis(key);
   }
 
   public void removeWaiter(ByteString key, long id) {

@@ -59,6 +59,8 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
    */
   private static final long READ_ONLY_HOLD_MILLIS = 1_000;
 
+  private static final int QUEUED_SILENCE_FACTOR = 2;
+
   private final PeerContext context;
   private final Coordinator coordinator;
   private final Listener listener;
@@ -86,11 +88,10 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
   private boolean hasValidatedReads;
   private boolean isBelowFutureWatermark;
 
-  /** Ends the call after the member's silence, or after a read that exceeds the quota. */
+  /** Ends the call after a read that exceeds the quota. */
   private Timer endTimer = Timer.NONE;
 
-  /** Ends a queued READ whose member has stopped polling. */
-  private Timer pollTimer = Timer.NONE;
+  private Timer silenceTimer = Timer.NONE;
 
   /** The attempt that {@link #holdTimer} abandons. */
   private @Nullable Attempt holdingAttempt;
@@ -135,7 +136,7 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
                 this::handleEvent),
             result -> handleResult(result, admission.findRejection()));
     call.setAdmission(admission);
-    restartPollTimer();
+    restartSilenceTimer();
     call.start(/* isConnected= */ true);
   }
 
@@ -153,16 +154,8 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
     lastHeardMillis = context.getMonotonicMillis();
     phase = Phase.QUEUED;
     requireNonNull(call).restartTimeout(next.getTimeoutMillis(/* elapsedMillis= */ 0));
-    restartPollTimer();
+    restartSilenceTimer();
     runStep();
-  }
-
-  /** Notes that the member still waits for the latest step. */
-  public void restartPollTimer() {
-    pollTimer.cancel();
-    if (phase == Phase.QUEUED && step.getKind() == Kind.READ) {
-      pollTimer = context.schedule(DelegatedStep.MAX_TIMEOUT_MILLIS, this::handleSilence);
-    }
   }
 
   /** Restarts the timeout of a request whose large values are in transfer, after a poll. */
@@ -267,7 +260,6 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
 
   private void awaitNextStep(DelegationReply.Builder reply) {
     phase = Phase.ANSWERED;
-    pollTimer.cancel();
     if (step.getKind() != Kind.READ) {
       // The keepalives pause during such a step, and resume once the member has this reply.
       lastHeardMillis = context.getMonotonicMillis() + context.getSlowRoundTripMillis();
@@ -304,17 +296,22 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
   /** Notes that the member's function is still running, or waiting for its records. */
   public void postponeRelease() {
     lastHeardMillis = Math.max(lastHeardMillis, context.getMonotonicMillis());
-    if (phase == Phase.ANSWERED) {
-      restartSilenceTimer();
-    }
+    restartSilenceTimer();
   }
 
-  /** The silence may have begun during round 1, so that the locks end as soon as they are held. */
+  /**
+   * The silence may have begun during round 1, so that the locks end as soon as they are held. A
+   * queued READ gets longer, because it delays nobody before its turn.
+   */
   private void restartSilenceTimer() {
-    long remainingMillis =
-        lastHeardMillis + step.getMaxSilenceMillis() - context.getMonotonicMillis();
-    endTimer.cancel();
-    endTimer =
+    silenceTimer.cancel();
+    if (phase != Phase.ANSWERED && step.getKind() != Kind.READ) {
+      return;
+    }
+    long maxSilenceMillis =
+        step.getMaxSilenceMillis() * (phase == Phase.QUEUED ? QUEUED_SILENCE_FACTOR : 1);
+    long remainingMillis = lastHeardMillis + maxSilenceMillis - context.getMonotonicMillis();
+    silenceTimer =
         context.schedule(
             Math.max(remainingMillis, 0) + context.environment().load().getDelayMillis(),
             this::handleSilence);
@@ -327,8 +324,8 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
 
   private void handleResult(TransactionResult result, @Nullable AdmissionLimit limit) {
     endTimer.cancel();
+    silenceTimer.cancel();
     holdTimer.cancel();
-    pollTimer.cancel();
     listener.handleEnd();
     if (phase == Phase.ANSWERED) {
       return;

@@ -128,6 +128,7 @@ public final class Report {
     // The public API does not report attempts.
     long attemptCount = measurements.getCount(group + ".attempts");
     addQuantiles(target, "commit", measurements.getHistogram(group + ".commit"));
+    addQuantiles(target, "refusal", measurements.getHistogram(group + ".refusal"));
     addQuantiles(target, "cold_booking", measurements.getHistogram(group + ".cold"));
     LatencyHistogram snapshots = measurements.getHistogram(group + ".snapshot");
     target.put("snapshot_count", snapshots.getCount());

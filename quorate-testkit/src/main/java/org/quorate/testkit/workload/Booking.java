@@ -311,6 +311,9 @@ final class Booking implements TransactionBody {
       }
       boolean isDeclined =
           kind == CallResult.REFUSED_GUARD || (isCancelled && kind == CallResult.REFUSED_ABORTED);
+      if (result instanceof TransactionResult.Refused && !isDeclined) {
+        arrival.addLatency("refusal", workload.getElapsedMillis(arrival.scheduledMicros()));
+      }
       if (sale != null) {
         sale.recordResult(arrival.scheduledMicros(), kind == CallResult.COMMITTED, isDeclined);
       }

@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction.commit;
 
+import org.quorate.protocol.rpc.PeerContext;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.Map;
@@ -21,20 +22,36 @@ final class DeadlockDetector {
 
   private final Map<Wait, QuorumTally<Boolean>> noticesByWait = new BoundedMap<>(MAX_WAIT_COUNT);
 
+  /** The monotonic time of each wait's first overdue notice. */
+  private final Map<Wait, Long> overdueMillisByWait = new BoundedMap<>(MAX_WAIT_COUNT);
+
   DeadlockDetector(Attempt attempt) {
     this.attempt = attempt;
   }
 
   /** Owners that disagree on the order can form a cycle with no majority, so a long wait counts. */
   void addNotice(WaitNotice notice) {
+    Wait wait = new Wait(notice.getWaiterAttemptId(), notice.getKey());
     noticesByWait
-        .computeIfAbsent(
-            new Wait(notice.getWaiterAttemptId(), notice.getKey()),
-            wait -> new QuorumTally<>(reply -> true))
+        .computeIfAbsent(wait, unused -> new QuorumTally<>(reply -> true))
         .addReply(notice.getVoter(), true);
-    if (notice.getOverdue() && attempt.isBehindOlder(/* requiresQuorum= */ false)) {
+    if (notice.getOverdue()
+        && attempt.isBehindOlder(/* requiresQuorum= */ false)
+        && !mayEndByItself(wait)) {
       abandonAttempt();
     }
+  }
+
+  /**
+   * If a majority has this attempt behind on the same key, the waiter needs only that majority's
+   * replies. It gets one more retransmission, after which one of those owners is probably silent.
+   */
+  private boolean mayEndByItself(Wait wait) {
+    PeerContext context = attempt.getContext();
+    long nowMillis = context.getMonotonicMillis();
+    return attempt.getRound().isBehindOlderAtQuorum(wait.key())
+        && nowMillis - overdueMillisByWait.computeIfAbsent(wait, unused -> nowMillis)
+            < context.getSlowRoundTripMillis() / 2;
   }
 
   /**

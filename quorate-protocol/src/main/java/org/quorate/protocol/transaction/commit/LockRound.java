@@ -126,6 +126,12 @@ abstract class LockRound extends QuorumCall<Vote> {
                         : target.getTally().countReplies(Vote::getBehindOlder) > 0));
   }
 
+  final boolean isBehindOlderAtQuorum(ByteString key) {
+    return Iterables.any(
+        getTargets(),
+        target -> target.getKey().equals(key) && target.getTally().hasQuorum(Vote::getBehindOlder));
+  }
+
   @Override
   protected final Message.Builder buildRequest(List<Target<Vote>> owned) {
     LockRequest.Builder request =
@@ -263,7 +269,8 @@ abstract class LockRound extends QuorumCall<Vote> {
   /** Returns whether the older requests would take more than half of the remaining timeout. */
   private boolean isQueueTooLong(Vote vote) {
     long commitMillis =
-        context.requester().getRoundTrip().getMeanMillis() * 4 / 3 + COMMIT_OVERHEAD_MILLIS;
+        Math.max(vote.getTurnMillis(),
+        context.requester().getRoundTrip().getMeanMillis() * 4 / 3 + COMMIT_OVERHEAD_MILLIS);
     long remainingMillis = attempt.getExpiresAtMillis() - context.clock().getMillis();
     return vote.getQueuePosition() * commitMillis > Math.max(remainingMillis / 2, 0);
   }

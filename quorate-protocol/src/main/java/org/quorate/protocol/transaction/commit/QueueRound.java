@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction.commit;
 
+import org.quorate.protocol.RecordLock;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -19,8 +20,7 @@ final class QueueRound extends LockRound {
   /**
    * Creates a round for {@code entry} and the receipt.
    *
-   * @param waitsForPredecessors if false, the round ends once the lock is stored, so that the next
-   *     round overlaps with the predecessors' commits
+   * @param waitsForPredecessors if false, the round ends once one predecessor is left, so that the next round overlaps with its commit
    */
   QueueRound(
       Attempt attempt, LockRequest.Entry entry, boolean waitsForPredecessors, Runnable onGranted) {
@@ -52,11 +52,16 @@ final class QueueRound extends LockRound {
     return key.equals(entry.getKey()) ? entry.toBuilder() : LockRequest.Entry.newBuilder();
   }
 
+  /** The next round takes no longer than the commit of one predecessor. */
+  private static boolean isNext(Vote vote) {
+    return isGrant(vote) && RecordLock.countUndecidedPredecessors(vote) <= 1;
+  }
+
   @Override
   protected void evaluateVotes() {
     QuorumTally<Vote> tally = getTarget(entry.getKey()).getTally();
     List<Vote> guardRefusals = tally.getReplies(vote -> vote.getKind() == Vote.Kind.GUARD);
-    if (tally.hasQuorum() || (!waitsForPredecessors && tally.hasQuorum(LockRound::isGrant))) {
+    if (tally.hasQuorum() || (!waitsForPredecessors && tally.hasQuorum(QueueRound::isNext))) {
       close();
       onGranted.run();
     } else if (!guardRefusals.isEmpty()) {
