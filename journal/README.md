@@ -17,7 +17,7 @@ Each file records one design decision: the problem, every option with its number
 - [Orphans that one owner knows](orphans.md)
 - [One ID, one outcome](transaction-ids.md)
 - [An ID belongs to one generation](id-generations.md)
-- [Overload on one record](contended-records.md)
+- [Overload on one record](contended-records.md), and [its queue](popular-records.md)
 - [Large values in pieces](large-values.md)
 - [Wrong clocks](clocks.md)
 - [Watch](watch.md)
@@ -78,7 +78,7 @@ Each file records one design decision: the problem, every option with its number
 
 ## Speed and overload
 
-- [Where the time goes](time-breakdown.md), and [at fff348e9](time-table-fff348e9.md)
+- [Where the time goes](time-breakdown.md), [at fff348e9](time-table-fff348e9.md), and [with the staged commit](time-table-staged.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [Waiting for admission](admission.md)
 - [Background work](background-work.md)

@@ -6,7 +6,7 @@ A staged commit ends one round trip after the reads, but only if every key is re
 to two ledgers of 8 KiB and credits a busy account. Owners skip the read locks of those keys, so they are voted in round 2.
 Two appends also rule out backups, so the booking needs at least two round trips after its reads.
 
-The suffix below is built, and the credit lock is not. The rules are checked by [StagedVotes](../model/StagedVotes.tla) and
+The suffix and the credit lock below are built. The rules are checked by [StagedVotes](../model/StagedVotes.tla) and
 [CreditLocks](../model/CreditLocks.tla), or argued where it says so.
 
 ## Result
@@ -82,7 +82,7 @@ A *credit lock* is a shared lock with a claim and no change. A credit has no gua
 | | `LockVoter` tests this in each epoch, also for a merged lock (R6). | `MergedCreditIsGranted` |
 | Timestamp | `min_timestamp` exceeds the read mark, the record's timestamp and the other locks' offers. The commit timestamp `t` is at least that of a quorum. | `CreditIgnoresReadMark`, `CreditIgnoresOtherLocks` |
 | Readers | The lock holds every read at or above `Lock.timestamp`. It is never provisional. | `CreditLockIsProvisional` |
-| Other updates | `describeSharedLocks` lists it, whatever its timestamp, until it has its change. The lock has no offer, so it raises no other timestamp. | `ClaimsOmitCreditLock`, `ClaimsOmitLaterCredit` |
+| Other updates | `describeSharedLocks` lists it, whatever its timestamp, until it is folded. The lock has no offer, so it raises no other timestamp. | `ClaimsOmitCreditLock`, `ClaimsOmitLaterCredit`, `ClaimsOmitWrittenCredit` |
 | Exclusive locks | They wait for it, or have it as a predecessor, like any shared lock. | |
 | Round 2 | An `UPGRADE` with an `add` that equals the claim. Every owner acknowledges it unless a break register blocks it, and sets `max_timestamp` to `t`. | `WriteOmitsTimestamp` |
 | Outcome | It has no `base_version`, so the credit is always folded. An owner that has missed round 2 takes the amount from the claim; otherwise it would hold the very fold that it waits for. | |
@@ -90,7 +90,7 @@ A *credit lock* is a shared lock with a claim and no change. A credit has no gua
 | Break | As for a read lock, which also stops a late write. `BROKEN` carries the highest timestamp of the promised records, and means `ABANDON` only below `t`. | |
 | Adoption | A later timestamp is then no evidence, like a later version, and the key counts as lost. Argued. | |
 
-If the function changes the amount, or the lock has no quorum, the key is voted, and that vote replaces the lock.
+If an owner skips the lock, the key is voted, and that vote replaces the lock. If the function changes the amount or reads the key, the attempt is released, because an owner that misses round 2 would apply the old amount.
 
 **The order against real time** is that of today's `add`. The attempt holds all its locks before it chooses `t`, and every exclusive
 lock on the account waits for its outcome. Two transactions with a key in common follow real time, which the model checks. Two credits commute, so
@@ -98,10 +98,20 @@ the committed transactions are equivalent to a serial order that follows real ti
 account can be ordered against real time through a third transaction, which the readers' validation hides.
 
 **The price** is paid by readers and folds of the account. They wait for credit locks from round 1 on, and for their orphans, whereas
-they pass a provisional lock. The lock's timestamp is two round trips ahead and rises with progress messages, as a read lock's does. Measure this on a busy account.
+they pass a provisional lock. The lock's timestamp is two round trips ahead and rises with progress messages, as a read lock's does. Every credit is also folded, even on a quiet account.
+
+With `simulate --profile lending-ledgers --scale 0.02 --duration 30s --warm-up 5s` and seed 1, credit locks lower the median from 1,925 to 1,166 ms.
+p99 only falls from 6,000 to 5,342 ms, because the barriers of the accounts' readers still defer 4.7 lock requests a booking.
+
+| Option | Decision |
+|---|---|
+| A vote with its change in round 1, so that a recovery has nothing to check | Not built. Nobody could break it, so each booking whose decision shard is down would block the account's readers for the whole outage. |
+| An exclusive lock on a quiet account, at each owner's choice | Not built. It saves the fold, but owners that disagree would mix two kinds of evidence. |
 
 ## Wrong guesses
 
+- The first model let a vote omit a credit that has its change and a later timestamp, and held. A scenario then lost a credit behind an older append, which had waited and asked again
+  at the same timestamp. The model had no such repetition. With it, that rule fails in 2,462 states.
 - We first refused a credit lock beside any update with a `max`. The weakening held: the credit is granted above that update's offer, and the update lists the credit if it raises its own.
 - The rule that was missing showed only with an update that overflows or appends. A credit lock has no offer, so that update can commit just below the lock's timestamp, where today's votes omit its claim.
 - A guarded debit cannot use such a lock. Without an order by timestamp, three owners can see three debits in a cycle, so that each debit has checked only one of the other two.

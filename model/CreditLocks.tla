@@ -97,18 +97,22 @@ FinishRound(a, votes) ==
       isSafe == \A subset \in SUBSET (claims \cup {a}) : \A b \in subset :
                   SatisfiesGuard(b, ComputeValue(votes.base.updates \cup subset))
   IN IF votes.permitted > timestamp THEN SetAttempt(a, "locking", votes.permitted, NoVotes) /\ UNCHANGED records
-     ELSE IF ~isSafe THEN SetAttempt(a, "abandoned", 0, NoVotes) /\ UNCHANGED records
+     ELSE IF ~isSafe THEN /\ \/ SetAttempt(a, "abandoned", 0, NoVotes)
+                             \/ SetAttempt(a, "locking", timestamp, NoVotes)  \* It waits, and asks again.
+                          /\ UNCHANGED records
      ELSE /\ SetAttempt(a, "committed", timestamp, NoVotes)
           /\ records' = IF claims # {} THEN records
                         ELSE records \cup {[updates |-> votes.base.updates \cup {a}, timestamp |-> timestamp]}
 
-(* The vote lists a credit that has no offer yet, whatever its timestamp. *)
+(* The vote lists a credit whatever its timestamp, because it may have been granted before this lock. *)
 Vote(a, r) ==
   LET row == rows[r]
       timestamp == attempts[a].timestamp
       claims == {b \in GetHolders(row) \ {a} :
-                   IF row.locks[b].max > 0 \/ Weakening = "ClaimsOmitLaterCredit" THEN row.locks[b].min <= timestamp
-                   ELSE Weakening # "ClaimsOmitCreditLock"}
+                   IF \/ ~IsCredit(b) \/ Weakening = "ClaimsOmitLaterCredit"
+                      \/ Weakening = "ClaimsOmitWrittenCredit" /\ row.locks[b].max > 0
+                   THEN row.locks[b].min <= timestamp
+                   ELSE Weakening # "ClaimsOmitCreditLock" \/ row.locks[b].max > 0}
       earlier == attempts[a].votes
       votes == [voters |-> AddReply(earlier.voters, r), permitted |-> Max({earlier.permitted, GetGrant(row, a)}),
                 base |-> GetNewest({earlier.base, row.record}), claims |-> earlier.claims \cup claims]

@@ -38,8 +38,13 @@ public interface ClientTransport {
      */
     boolean awaitExecution();
 
-    /** Reads in one snapshot with the execution's earlier reads; null if it is discarded. */
-    @Nullable Map<String, VersionedValue> readRecords(List<String> keys, List<String> declaredKeys);
+    /**
+     * Reads in one snapshot with the execution's earlier reads; null if it is discarded.
+     *
+     * @param credits the amounts of the credits among {@code declaredKeys}
+     */
+    @Nullable Map<String, VersionedValue> readRecords(
+        List<String> keys, List<String> declaredKeys, Map<String, Long> credits);
 
     /** Ends the execution, and commits {@code writes} if no record that it read has changed. */
     void commitWrites(TransactionRequest writes);

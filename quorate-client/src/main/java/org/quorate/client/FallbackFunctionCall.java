@@ -71,11 +71,11 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
 
   @Override
   public @Nullable Map<String, VersionedValue> readRecords(
-      List<String> keys, List<String> declaredKeys) {
+      List<String> keys, List<String> declaredKeys, Map<String, Long> credits) {
     Part current = requireNonNull(part);
     try {
       Map<String, VersionedValue> records =
-          selector.runStep(() -> current.steps().readRecords(keys, declaredKeys));
+          selector.runStep(() -> current.steps().readRecords(keys, declaredKeys, credits));
       if (records != null) {
         reads.putAll(records);
       }

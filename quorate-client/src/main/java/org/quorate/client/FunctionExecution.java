@@ -26,6 +26,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
+import org.quorate.protocol.Credits;
 import org.quorate.protocol.transaction.WritePreview;
 import org.quorate.protocol.transaction.commit.FailedCondition;
 
@@ -34,7 +35,8 @@ final class FunctionExecution implements Transaction {
   /** The blocking source of an execution's reads. */
   interface Reader {
     /** Reads {@code keys} in one snapshot with the earlier reads, or returns null if discarded. */
-    @Nullable Map<String, VersionedValue> readRecords(List<String> keys, List<String> declaredKeys);
+    @Nullable Map<String, VersionedValue> readRecords(
+        List<String> keys, List<String> declaredKeys, Map<String, Long> credits);
 
     /** Returns whether the client's credential allows reading {@code key}. */
     boolean canRead(String key);
@@ -133,7 +135,9 @@ final class FunctionExecution implements Transaction {
     if (!missingKeys.isEmpty()) {
       List<String> declaredKeys =
           ImmutableList.copyOf(Sets.union(this.declaredKeys, writes.keySet()));
-      reads.putAll(requireResult(reader.readRecords(missingKeys, declaredKeys)));
+      reads.putAll(
+          requireResult(
+              reader.readRecords(missingKeys, declaredKeys, Credits.findAmounts(writes))));
     }
     Map<String, VersionedValue> records = new LinkedHashMap<>();
     for (String key : keys) {

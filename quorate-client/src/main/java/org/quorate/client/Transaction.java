@@ -94,6 +94,15 @@ public interface Transaction {
   void add(String key, long delta, long min, long max);
 
   /**
+   * Adds {@code delta} with no bounds. With a {@code delta} of 0 to 2^40 this is a credit: if it
+   * precedes the function's last read, any number of transactions can add to {@code key} at once,
+   * and none is slower for it.
+   */
+  default void add(String key, long delta) {
+    add(key, delta, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /**
    * Appends {@code suffix} to {@code key}; an absent record counts as empty. The transaction is
    * refused with {@code GUARD} if the value would exceed its size limit. Concurrent updates are
    * treated as for {@link #add}.

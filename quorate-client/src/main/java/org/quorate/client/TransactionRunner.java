@@ -192,7 +192,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
 
   @Override
   public @Nullable Map<String, VersionedValue> readRecords(
-      List<String> keys, List<String> declaredKeys) {
+      List<String> keys, List<String> declaredKeys, Map<String, Long> credits) {
     List<String> allKeys = ImmutableList.copyOf(Iterables.concat(keys, declaredKeys));
     scope.checkKeys(allKeys);
     endInterval();
@@ -204,7 +204,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
         return null;
       }
       timings.enterPhase(Phase.LOCK);
-      records = Objects.requireNonNull(call).steps().readRecords(keys, declaredKeys);
+      records = Objects.requireNonNull(call).steps().readRecords(keys, declaredKeys, credits);
     } finally {
       timings.setFunctionRunning(true);
     }

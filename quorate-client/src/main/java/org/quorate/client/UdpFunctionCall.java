@@ -91,13 +91,14 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
 
   @Override
   public @Nullable Map<String, VersionedValue> readRecords(
-      List<String> keys, List<String> declaredKeys) {
+      List<String> keys, List<String> declaredKeys, Map<String, Long> credits) {
     TransactionContext current = requireNonNull(latestExecution).context();
     CompletableFuture<Optional<Map<String, VersionedValue>>> read =
         connection.startOptionalOperation(
             deadline.getRemainingMillis(),
             (session, callback) -> {
               current.declareWrites(declaredKeys);
+              credits.forEach(current::declareCredit);
               current.read(keys, callback, () -> callback.accept(null));
             });
     return ClientConnection.waitForResult(read).orElse(null);

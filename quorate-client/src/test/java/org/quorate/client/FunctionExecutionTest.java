@@ -32,7 +32,7 @@ class FunctionExecutionTest {
 
             @Override
             public Map<String, VersionedValue> readRecords(
-                List<String> keys, List<String> declaredKeys) {
+                List<String> keys, List<String> declaredKeys, Map<String, Long> credits) {
               declarations.add(declaredKeys);
               reads.add(keys);
               return isDiscarded ? null : Maps.toMap(keys, key -> STORED);

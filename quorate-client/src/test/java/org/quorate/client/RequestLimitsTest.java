@@ -30,7 +30,7 @@ class RequestLimitsTest {
 
             @Override
             public Map<String, VersionedValue> readRecords(
-                List<String> keys, List<String> declaredKeys) {
+                List<String> keys, List<String> declaredKeys, Map<String, Long> credits) {
               return Maps.toMap(keys, key -> new VersionedValue(1, new byte[140_000]));
             }
 

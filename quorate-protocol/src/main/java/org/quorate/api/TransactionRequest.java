@@ -74,6 +74,11 @@ public final class TransactionRequest {
       return write(key, new Write.Add(delta, min, max));
     }
 
+    /** Adds {@code delta} with no bounds. */
+    public Builder add(String key, long delta) {
+      return add(key, delta, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
     /** Appends {@code suffix} to the value. An absent record counts as empty. */
     public Builder append(String key, byte[] suffix) {
       return write(key, new Write.Append(suffix));

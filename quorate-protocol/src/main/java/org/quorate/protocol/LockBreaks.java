@@ -2,6 +2,7 @@ package org.quorate.protocol;
 
 import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.Register;
+import org.quorate.protocol.wire.StagedWriteRequest;
 
 /**
  * The rules of a break register, in which the owners of a record choose whether one attempt's read
@@ -55,9 +56,21 @@ public final class LockBreaks {
     return state.getChosen() && state.hasBrokenVersion() && version >= state.getBrokenVersion();
   }
 
-  /** Returns whether a chosen break excludes the write that installs {@code version}. */
-  public static boolean excludesVersion(Register register, long version) {
-    return isBrokenAt(register, version - 1);
+  /** Returns whether a chosen break excludes the staged write that {@code request} names. */
+  public static boolean excludesWrite(Register register, StagedWriteRequest request) {
+    LockBreak state = register.getLockBreak();
+    return state.getChosen()
+        && state.hasBrokenVersion()
+        && !includesWrite(state.getBrokenVersion(), state.getBrokenTimestamp(), request);
+  }
+
+  /**
+   * Returns whether a record with {@code version} and {@code timestamp} has passed the lock of the
+   * staged write that {@code request} names. Other updates raise the version beside a credit lock.
+   */
+  public static boolean includesWrite(long version, long timestamp, StagedWriteRequest request) {
+    long writtenVersion = request.getWrite().getVersion();
+    return writtenVersion == 0 ? timestamp >= request.getTimestamp() : version >= writtenVersion;
   }
 
   /** R5: returns the highest promise, and the chosen value or else that of the highest ballot. */

@@ -1,9 +1,8 @@
 package org.quorate.protocol;
 
-import org.quorate.protocol.wire.Vote;
-import com.google.common.collect.Iterables;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Vote;
 
 /**
  * One attempt's lock on one key at one owner. It is immutable, and each transition returns the next
@@ -24,7 +24,7 @@ import org.quorate.protocol.wire.Record;
 public final class RecordLock {
   /** In each state, a lock may have its owner's grant; see {@link #isGrantedIn}. */
   public enum State {
-    /** Exclusive, and without a change so far. */
+    /** Without a change so far. It is exclusive, unless it is a credit lock. */
     READ,
     /** Exclusive, with the replacement of an expected version. */
     WRITE_PENDING,
@@ -86,7 +86,8 @@ public final class RecordLock {
   /** Returns how many predecessors of {@code grant} its owner does not know to have committed. */
   public static int countUndecidedPredecessors(Vote grant) {
     return Iterables.size(
-        Iterables.filter(grant.getPredecessorsList(), other -> !decode(other.getLock()).isCommitted()));
+        Iterables.filter(
+            grant.getPredecessorsList(), other -> !decode(other.getLock()).isCommitted()));
   }
 
   public Lock encodeForStore() {
@@ -143,6 +144,11 @@ public final class RecordLock {
   private static RecordLock addRequest(
       Lock.Builder next, LockRequest request, LockRequest.Entry entry) {
     next.setTimestamp(Math.max(next.getTimestamp(), request.getTimestamp()));
+    if (entry.hasCredit()) {
+      next.setCredit(entry.getCredit());
+    } else if (entry.getMode() == LockRequest.Mode.UPGRADE && entry.getChange().hasAdd()) {
+      next.setCredit(entry.getChange().getAdd().getDelta());
+    }
     if (entry.hasChange()) {
       next.setChange(entry.getChange())
           .setMaxTimestamp(Math.max(next.getMaxTimestamp(), Records.getOfferedTimestamp(request)))
@@ -213,11 +219,16 @@ public final class RecordLock {
     return new RecordLock(wire.toBuilder().setCommitTimestamp(timestamp));
   }
 
+  /** Gives a credit lock the change that its attempt has committed, if round 2 has not. */
+  public RecordLock completeCredit() {
+    return isUnwrittenCredit() ? replaceChange(getUpdate()) : this;
+  }
+
   /** R5: adds what another owner's lock of the same attempt knows. */
   public RecordLock mergeLock(RecordLock source) {
     // A shared lock replaces its attempt's skipped read lock, whose grant is no vote.
     Lock.Builder merged =
-        !hasChange() && source.isShared()
+        !hasChange() && Records.isShared(source.getChange()) && !source.isCredit()
             ? source.wire.toBuilder()
             : wire.toBuilder()
                 .setMaxTimestamp(Math.max(getMaxTimestamp(), source.getMaxTimestamp()))
@@ -250,10 +261,10 @@ public final class RecordLock {
       return State.COMMITTED;
     } else if (isProvisional()) {
       return State.SHARED_PROVISIONAL;
-    } else if (isShared()) {
-      return State.SHARED_PENDING;
+    } else if (!hasChange()) {
+      return State.READ;
     }
-    return hasChange() ? State.WRITE_PENDING : State.READ;
+    return isShared() ? State.SHARED_PENDING : State.WRITE_PENDING;
   }
 
   /**
@@ -310,7 +321,7 @@ public final class RecordLock {
 
   /** An earlier release stored a queued update as a shared lock with no offer, which is no vote. */
   public boolean isReservation() {
-    return isShared() && getMaxTimestamp() == 0 && !isCommitted();
+    return getState() == State.SHARED_PENDING && getMaxTimestamp() == 0;
   }
 
   public boolean isCommitted() {
@@ -318,7 +329,22 @@ public final class RecordLock {
   }
 
   public boolean isShared() {
-    return Records.isShared(getChange());
+    return Records.isShared(getChange()) || isUnwrittenCredit();
+  }
+
+  /** Returns whether this is a credit lock, which has checked no guard of a later vote. */
+  public boolean isCredit() {
+    return wire.hasCredit();
+  }
+
+  /** Returns whether this is a credit lock that round 2 has not reached. */
+  public boolean isUnwrittenCredit() {
+    return isCredit() && !hasChange();
+  }
+
+  /** Returns the change, or the one that a credit lock is going to have. */
+  public Change getUpdate() {
+    return isUnwrittenCredit() ? Credits.createChange(wire.getCredit()) : getChange();
   }
 
   /** Returns whether no confirmation has reached this owner. A commit does not alter that. */

@@ -89,7 +89,7 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
 
   @Override
   public @Nullable Map<String, VersionedValue> readRecords(
-      List<String> keys, List<String> declaredKeys) {
+      List<String> keys, List<String> declaredKeys, Map<String, Long> credits) {
     runStep(() -> extendSnapshot(keys));
     return hasEnded() || isStale ? null : reads;
   }

@@ -85,12 +85,11 @@ final class StagedResolution {
         StagedWriteRequest.newBuilder()
             .setTransactionId(transactionId)
             .setAttemptId(attemptId)
-            .setWrite(write);
+            .setWrite(write)
+            .setTimestamp(staged.getStaged().getTimestamp());
     if (Keys.isReceiptKey(write.getKey())) {
       // A delegate's receipt equals its member's.
-      request
-          .setReceiptChange(RequestPlanner.createReceiptChange(staged.getReceipt().toBuilder()))
-          .setTimestamp(staged.getStaged().getTimestamp());
+      request.setReceiptChange(RequestPlanner.createReceiptChange(staged.getReceipt().toBuilder()));
     }
     StagedWriteCheck check =
         new StagedWriteCheck(

@@ -114,7 +114,7 @@ final class StagedWriteCheck extends QuorumCall<StagedWriteReply> {
   private void handleChosenValue(Register chosen) {
     // The announcement of the value continues until a quorum has it.
     ballot = null;
-    if (LockBreaks.excludesVersion(chosen, request.getWrite().getVersion())) {
+    if (LockBreaks.excludesWrite(chosen, request)) {
       finishCheck(State.BROKEN);
     } else {
       finishCheck(

@@ -80,6 +80,7 @@ public final class BreakBallot {
     Register highest = prepared;
     boolean keepsLock = !mayBreak;
     long version = 0;
+    long timestamp = 0;
     for (BreakReply promise : promises) {
       if (promise.getRegister().getAcceptedBallot() > highest.getAcceptedBallot()) {
         highest = promise.getRegister();
@@ -87,10 +88,14 @@ public final class BreakBallot {
       keepsLock |= promise.getHasChange();
       write = promise.hasWrite() ? promise.getWrite() : write;
       version = Math.max(version, promise.getVersion());
+      timestamp = Math.max(timestamp, promise.getTimestamp());
     }
     LockBreak.Builder value = highest.getLockBreak().toBuilder();
     if (!LockBreaks.hasValue(highest)) {
-      value = keepsLock ? value.setKept(true) : value.setBrokenVersion(version);
+      value =
+          keepsLock
+              ? value.setKept(true)
+              : value.setBrokenVersion(version).setBrokenTimestamp(timestamp);
     }
     Register proposal =
         prepared.toBuilder()

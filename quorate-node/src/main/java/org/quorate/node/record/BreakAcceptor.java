@@ -14,7 +14,6 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
-import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.BreakReply;
@@ -85,6 +84,7 @@ final class BreakAcceptor {
             .setVoter(replica.getVoter())
             .setRegister(next)
             .setVersion(row.getStoredRecord().getVersion())
+            .setTimestamp(row.getStoredRecord().getTimestamp())
             .setHasChange(lock != null && lock.hasChange());
     if (!LockBreaks.hasValue(requested) && lock != null && mayBeStaged(lock.getChange())) {
       reply.setWrite(lock.encodeForMerge());
@@ -160,7 +160,8 @@ final class BreakAcceptor {
   }
 
   private static boolean mayBeStaged(Change change) {
-    return Records.writesValue(change) && change.getSerializedSize() <= Proposals.MAX_STAGED_BYTES;
+    return Proposals.canStageChange(change)
+        && change.getSerializedSize() <= Proposals.MAX_STAGED_BYTES;
   }
 
   private static void checkRequest(BreakRequest request) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Credits;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
@@ -46,7 +47,7 @@ final class Claims {
       }
       boolean isCommitted = lock.isCommitted();
       Claim.Builder claim =
-          Escrow.createClaim(lock.getChange())
+          Escrow.createClaim(lock.getUpdate())
               .setAttemptId(lock.getAttemptId())
               .setCommitTimestamp(lock.getCommitTimestamp())
               .setYounger(!isCommitted && lock.isYoungerThan(request));
@@ -75,6 +76,9 @@ final class Claims {
   static @Nullable Claim findClaim(LockRequest.Entry entry) {
     if (entry.getMode() == LockRequest.Mode.QUEUE) {
       return entry.getClaim();
+    }
+    if (entry.hasCredit()) {
+      return Escrow.createClaim(Credits.createChange(entry.getCredit())).build();
     }
     return Records.isShared(entry.getChange())
         ? Escrow.createClaim(entry.getChange()).build()

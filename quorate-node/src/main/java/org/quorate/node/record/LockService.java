@@ -1,11 +1,11 @@
 package org.quorate.node.record;
 
-import com.google.common.primitives.Ints;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -20,6 +20,7 @@ import org.quorate.node.owner.Relays;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
+import org.quorate.protocol.Credits;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Keys;
@@ -125,12 +126,19 @@ final class LockService {
           switch (entry.getMode()) {
             case READ, QUEUE -> !entry.hasChange() && !entry.hasValueReference();
             case WRITE -> Records.isSelfContained(change);
-            case UPGRADE -> change.hasReplace();
+            case UPGRADE -> change.hasReplace() || Credits.isCredit(change);
             case VOTE -> change.hasReplace() || Records.isShared(change);
             case UNRECOGNIZED -> false;
           },
           "invalid change for mode %s",
           entry.getMode());
+      checkArgument(
+          !entry.hasCredit()
+              || (Records.isRecordRead(entry) && Credits.isValidAmount(entry.getCredit())),
+          "a credit lock needs the mode READ and an amount of 0 to %s, got %s and %s",
+          Credits.MAX_AMOUNT,
+          entry.getMode(),
+          entry.getCredit());
       // A barrier may defer the request to a task in which nothing rejects malformed input.
       checkArgument(
           !entry.hasValueReference()
@@ -386,7 +394,8 @@ final class LockService {
         reportWait(replica, row);
       }
       boolean isChanged = !vote.equals(previous);
-      if (isChanged && RecordLock.countUndecidedPredecessors(vote) <= Records.MAX_PREDECESSOR_COUNT) {
+      if (isChanged
+          && RecordLock.countUndecidedPredecessors(vote) <= Records.MAX_PREDECESSOR_COUNT) {
         sendVotes(sender, message, ImmutableList.of(vote), budget);
       }
       return isFinal();

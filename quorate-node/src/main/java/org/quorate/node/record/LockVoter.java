@@ -16,6 +16,7 @@ import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Credits;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
@@ -103,8 +104,11 @@ final class LockVoter {
    * Returns whether {@code entry} is from an earlier round than {@code lock}, or contradicts it.
    */
   static boolean isSuperseded(LockRequest.Entry entry, @Nullable RecordLock lock) {
-    if (lock == null || !lock.hasChange()) {
+    if (lock == null) {
       return false;
+    }
+    if (!lock.hasChange()) {
+      return contradictsCredit(entry, lock);
     }
     return switch (entry.getMode()) {
       case READ -> Records.isRecordRead(entry);
@@ -112,6 +116,15 @@ final class LockVoter {
       case WRITE -> false;
       case QUEUE, UNRECOGNIZED -> true;
     };
+  }
+
+  /** A read lock never becomes a credit lock, and a credit lock gets no other change. */
+  private static boolean contradictsCredit(LockRequest.Entry entry, RecordLock lock) {
+    Change requested =
+        entry.hasCredit() ? Credits.createChange(entry.getCredit()) : entry.getChange();
+    return lock.isUnwrittenCredit()
+        ? !requested.equals(lock.getUpdate())
+        : entry.getMode() != LockRequest.Mode.VOTE && Records.isShared(requested);
   }
 
   /** Decides the vote, and stores the lock of a grant or an acknowledgement. */
@@ -129,6 +142,7 @@ final class LockVoter {
     Vote.Kind kind = classifyRequest(replica, row, request, entry, queue);
     if (stored == null
         && Records.isRecordRead(entry)
+        && !entry.hasCredit()
         && row.hasOtherLock(request.getAttemptId())
         && context.peer().isWideArea()) {
       contendedKeys.recordCollision(row.getKey(), context.peer().getMonotonicMillis());
@@ -164,7 +178,11 @@ final class LockVoter {
       if (Records.isShared(entry.getChange())) {
         describeSharedLocks(row, request, entry.getChange(), vote);
       } else if (Records.isRecordRead(entry)) {
-        describeRecord(row, predecessors, vote.setRefusesStagedCommit(!lock.permitsStagedCommit()));
+        vote.setRefusesStagedCommit(!lock.permitsStagedCommit())
+            .setExceedsDiskLimit(context.store().exceedsDiskLimit());
+        if (!entry.hasCredit()) {
+          describeRecord(row, predecessors, vote);
+        }
       }
     }
     return vote;
@@ -219,7 +237,7 @@ final class LockVoter {
       return Vote.Kind.OVERLOADED;
     }
     if (entry.getMode() == LockRequest.Mode.UPGRADE) {
-      return Records.canReplace(row.getRecord(), change)
+      return Records.isShared(change) || Records.canReplace(row.getRecord(), change)
           ? Vote.Kind.ACKNOWLEDGED
           : Vote.Kind.LAGGING;
     }
@@ -233,6 +251,12 @@ final class LockVoter {
     if (findGrantedLock(replica, row, request.getAttemptId()) != null) {
       // Later locks never revoke a grant.
       return Vote.Kind.GRANTED;
+    }
+    if (entry.hasCredit()) {
+      // R6: a merged lock passes this test anew, because the merge may have brought other locks.
+      return !queue.hasOlderWaiter() && Credits.permitsCredit(row.getRecord(), row.getLocks())
+          ? Vote.Kind.GRANTED
+          : Vote.Kind.SKIPPED;
     }
     if (entry.getSkippable() && (queue.hasOlderWaiter() || prefersSharedLock(row))) {
       return Vote.Kind.SKIPPED;
@@ -269,7 +293,8 @@ final class LockVoter {
 
   /** A read lock would serialize the updates of a busy record. */
   private boolean prefersSharedLock(LiveRow row) {
-    return row.getLocks().size() >= Records.MAX_PREDECESSOR_COUNT || isContended(row)
+    return row.getLocks().size() >= Records.MAX_PREDECESSOR_COUNT
+        || isContended(row)
         || Iterables.any(row.getLocks(), RecordLock::isShared);
   }
 
@@ -345,7 +370,7 @@ final class LockVoter {
       vote.setOmittedValueBytes(record.getValue().size());
       record.clearValue();
     }
-    vote.setRecord(record).setExceedsDiskLimit(context.store().exceedsDiskLimit());
+    vote.setRecord(record);
     int byteCount = 0;
     for (RecordLock lock : predecessors) {
 
@@ -369,8 +394,12 @@ final class LockVoter {
     }
     List<Claim> claims = Claims.listClaims(row, request, timestamp);
     // An update that commits above the timestamp sees the asking one, and checks its own guard.
+    // A credit was granted before it had a timestamp, so it may not have seen the asking one.
     claims.removeIf(
-        claim -> !requireNonNull(row.getLock(claim.getAttemptId())).mayPrecede(timestamp));
+        claim -> {
+          RecordLock lock = requireNonNull(row.getLock(claim.getAttemptId()));
+          return !lock.isCredit() && !lock.mayPrecede(timestamp);
+        });
     Vote.Base base = Escrow.describeBase(row.getRecord());
     vote.setBase(base)
         .addAllClaims(

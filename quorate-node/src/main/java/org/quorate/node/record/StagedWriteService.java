@@ -18,6 +18,7 @@ import org.quorate.protocol.transaction.paxos.Proposals;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.StagedCommit;
 import org.quorate.protocol.wire.StagedWriteReply;
@@ -79,16 +80,17 @@ final class StagedWriteService {
 
   private void describeWrite(
       LiveRow row, StagedWriteRequest request, StagedWriteReply.Builder reply) {
-    long version = request.getWrite().getVersion();
     RecordLock lock = row.getLock(request.getAttemptId());
     Register register = row.getBreakRegister(request.getAttemptId());
     // Only a break or the attempt's outcome lets a commit pass its read lock. A floor is no commit.
-    boolean hasVersion = row.getStoredRecord().getVersion() >= version;
+    Record stored = row.getStoredRecord();
+    boolean hasVersion =
+        LockBreaks.includesWrite(stored.getVersion(), stored.getTimestamp(), request);
     Decision decision = context.findRecordDecision(row, request.getAttemptId());
     if ((decision != null && Records.isCommit(decision))
         || (hasVersion && reply.getFollowsAdoption() && hasAppliedCommit(request))) {
       reply.setState(State.COMMITTED);
-    } else if (LockBreaks.excludesVersion(register, version)) {
+    } else if (LockBreaks.excludesWrite(register, request)) {
       reply.setState(State.BROKEN);
     } else if (((hasVersion && !reply.getFollowsAdoption()) || (lock != null && lock.hasChange()))
         && !LockBreaks.blocksVotes(register)) {
@@ -118,6 +120,7 @@ final class StagedWriteService {
     Proposals.checkStagedWrite(write, receiptKey);
     checkArgument(
         request.getAttemptId() != 0
+            && (write.getVersion() > 0 || request.getTimestamp() > 0)
             && request.hasReceiptChange() == Keys.isReceiptKey(write.getKey()),
         "malformed question about a staged write of attempt %s",
         request.getAttemptId());

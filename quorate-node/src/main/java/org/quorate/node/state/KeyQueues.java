@@ -66,7 +66,9 @@ final class KeyQueues {
       environment.counters().increment("queue_entries_shed");
       return;
     }
-    queue = queuesByKey.computeIfAbsent(key, unused -> new Queue(environment.scheduler().getMonotonicMillis()));
+    queue =
+        queuesByKey.computeIfAbsent(
+            key, unused -> new Queue(environment.scheduler().getMonotonicMillis()));
     Entry entry =
         new Entry(
             ticket,

@@ -120,7 +120,9 @@ public final class LockTable {
     RecordLock lock = addRequest(row, request, entry);
     if (request.hasCommitTimestamp()) {
       lock = confirmLock(row, lock, readMarks);
-    } else if (row.getLock(request.getAttemptId()) == null && lock.isShared() && row.isBusy()) {
+    } else if (row.getLock(request.getAttemptId()) == null
+        && Records.isShared(entry.getChange())
+        && row.isBusy()) {
       lock = lock.markProvisional();
     } else if (row.getLock(request.getAttemptId()) == null && Records.isRecordRead(entry)) {
       lock = lock.markCreatedIn(epoch);
@@ -146,7 +148,9 @@ public final class LockTable {
       }
     }
     if (Records.isRecordRead(entry)) {
-      readMarks.raiseMark(row.position, request.getReadBound());
+      if (!entry.hasCredit()) {
+        readMarks.raiseMark(row.position, request.getReadBound());
+      }
       if (rows.getBreakRegisterCount() < LockBreaks.MAX_REGISTER_COUNT_FOR_STAGED_COMMIT) {
         lock = lock.permitStagedCommit();
       }
@@ -196,7 +200,9 @@ public final class LockTable {
   /** R8: ends the lock of {@code attemptId}, but after a COMMIT only with the new version. */
   public RemainingWork applyDecision(
       LiveRow row, long attemptId, Decision decision, AttemptOutcome.Entry entry) {
-    RecordLock lock = row.getLock(attemptId);
+    RecordLock stored = row.getLock(attemptId);
+    // A credit that had to be fetched would hold the very fold that it waits for.
+    RecordLock lock = stored == null ? null : stored.completeCredit();
     long timestamp = decision.getCommitTimestamp();
     Record record = row.getRecord();
     if (Records.isCommit(decision)

@@ -2,12 +2,15 @@ package org.quorate.protocol.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +23,7 @@ import org.quorate.api.Principal;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Credits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Records;
@@ -43,6 +47,10 @@ final class BodyExecution implements TransactionContext {
   private final Principal principal;
   private final Map<ByteString, Record> readRecords = new LinkedHashMap<>();
   private final Set<ByteString> declaredKeys = new LinkedHashSet<>();
+
+  /** The amounts of the credits. Only those of {@link #declaredKeys} count. */
+  private final Map<ByteString, Long> credits = new LinkedHashMap<>();
+
   private Runnable onDiscarded = () -> {};
 
   /** That of the attempt which has supplied the latest records. Null if a snapshot has. */
@@ -80,6 +88,14 @@ final class BodyExecution implements TransactionContext {
   @Override
   public void declareWrites(List<String> keys) {
     declaredKeys.addAll(Coordinator.encodeKeys(keys));
+  }
+
+  @Override
+  public void declareCredit(String key, long amount) {
+    declareWrites(ImmutableList.of(key));
+    if (Credits.isValidAmount(amount)) {
+      credits.put(Keys.encodeKey(key), amount);
+    }
   }
 
   @Override
@@ -125,6 +141,10 @@ final class BodyExecution implements TransactionContext {
     commit = new RequestCommit(call, context, attempts, this, request);
 
     declaredKeys.retainAll(RequestPlanner.findGuardedKeys(request));
+    credits.clear();
+    Credits.findAmounts(request.getWrites())
+        .forEach((key, amount) -> credits.put(Keys.encodeKey(key), amount));
+    credits.keySet().removeAll(RequestPlanner.findExpectedKeys(request));
     retryPlan.recordRequest();
     if (!refuseIfForbidden(MemberRights.findViolation(principal, request))) {
       commit.start();
@@ -185,6 +205,7 @@ final class BodyExecution implements TransactionContext {
       delegation.readRecords(
           staleKeys,
           /* declaredKeys= */ ImmutableSet.of(),
+          /* credits= */ ImmutableMap.of(),
           attempts.getKnownRecords(),
           attempts.getAdmission(),
           unused -> readSnapshot(keys, next),
@@ -212,9 +233,10 @@ final class BodyExecution implements TransactionContext {
       Set<ByteString> keys, Set<ByteString> valueKeys, Consumer<Map<ByteString, Record>> next) {
     Set<ByteString> lockedKeys = Sets.union(keys, declaredKeys);
     Attempt openAttempt = attempts.getOpenAttempt();
+    // With the locks of an earlier execution, its outcome could exceed the owners' limit.
     if (openAttempt != null
-        && Sets.union(lockedKeys, openAttempt.getReadKeys()).size() > Limits.MAX_RECORD_COUNT) {
-      // With the locks of an earlier execution, its outcome would exceed the owners' limit.
+        && (Sets.union(lockedKeys, openAttempt.getReadKeys()).size() > Limits.MAX_RECORD_COUNT
+            || !Collections.disjoint(keys, openAttempt.getCredits().keySet()))) {
       attempts.releaseAttempt(/* isDeclined= */ false);
     }
     attempts.acquireAttempt(
@@ -226,6 +248,7 @@ final class BodyExecution implements TransactionContext {
                     keys,
                     valueKeys,
                     declaredKeys,
+                    credits,
                     attempts.getKnownRecords(),
                     /* isForFunction= */ commit == null,
                     call.getFunctionTimer().getHoldMillis()),
@@ -342,6 +365,10 @@ final class BodyExecution implements TransactionContext {
 
   Set<ByteString> getDeclaredKeys() {
     return declaredKeys;
+  }
+
+  Map<ByteString, Long> getCredits() {
+    return credits;
   }
 
   // The call's events.

@@ -201,7 +201,9 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
     } else if (!hasAllRecords()) {
       isReading = true;
       current.getDeclaredKeys().clear();
+      current.getCredits().clear();
       current.declareWrites(step.getDeclaredKeys());
+      step.getDeclaredCredits().forEach(current::declareCredit);
       current.read(
           step.getReadKeys(),
           records -> {

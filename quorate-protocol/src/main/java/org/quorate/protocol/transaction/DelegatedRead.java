@@ -57,6 +57,7 @@ final class DelegatedRead implements ResultValidator {
     delegation.readRecords(
         keys,
         execution.getDeclaredKeys(),
+        execution.getCredits(),
         attempts.getKnownRecords(),
         attempts.getAdmission(),
         records -> {

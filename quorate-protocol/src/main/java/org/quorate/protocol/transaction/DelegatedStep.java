@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
@@ -44,6 +45,7 @@ public final class DelegatedStep {
   private final Map<ByteString, Entry> readsByKey = new LinkedHashMap<>();
   private final List<String> readKeys;
   private final List<String> declaredKeys;
+  private final Map<String, Long> declaredCredits;
   private final TransactionRequest submitted;
 
   /** The keys whose debits get the minimum 0. */
@@ -66,7 +68,13 @@ public final class DelegatedStep {
         message.getEntriesCount());
     this.member = member;
     memberId = TransactionId.fromByteArray(message.getTransactionId().toByteArray());
-    header = message.toBuilder().clearEntries().clearReads().clearDeclaredKeys().build();
+    header =
+        message.toBuilder()
+            .clearEntries()
+            .clearReads()
+            .clearDeclaredKeys()
+            .clearDeclaredCredits()
+            .build();
     submitted = DelegationCodec.decodeRequest(message.getEntriesList());
     debitKeys = MemberRights.findUnboundedDebits(member, submitted);
     for (Entry entry :
@@ -84,6 +92,9 @@ public final class DelegatedStep {
             .limit(Limits.MAX_RECORD_COUNT - readKeys.size())
             .toList();
     declaredKeys.forEach(Limits::checkKey);
+    declaredCredits =
+        ImmutableMap.copyOf(
+            Maps.filterKeys(message.getDeclaredCreditsMap(), declaredKeys::contains));
   }
 
   /** A hash counts only with an expected version, which needs the right {@code read}. */
@@ -182,6 +193,10 @@ public final class DelegatedStep {
   /** Returns the declared keys that the member may change and that fit in a transaction. */
   List<String> getDeclaredKeys() {
     return declaredKeys;
+  }
+
+  Map<String, Long> getDeclaredCredits() {
+    return declaredCredits;
   }
 
   Map<ByteString, Long> getValueHashes() {

@@ -18,6 +18,11 @@ public record ObservedContext(
   }
 
   @Override
+  public void declareCredit(String key, long amount) {
+    context.declareCredit(key, amount);
+  }
+
+  @Override
   public void read(
       List<String> keys, Consumer<Map<String, VersionedValue>> onRecords, Runnable onDiscarded) {
     context.read(keys, readObserver.andThen(onRecords), onDiscarded);

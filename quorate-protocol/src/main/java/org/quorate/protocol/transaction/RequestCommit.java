@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -163,7 +164,9 @@ final class RequestCommit {
     Set<ByteString> updatedKeys =
         Sets.intersection(RequestPlanner.findGuardedKeys(request), attempt.getRecords().keySet());
     return Sets.union(keys, execution.getDeclaredKeys()).containsAll(attempt.getReadKeys())
-        && attempts.holdsRecords(updatedKeys, updatedKeys);
+        && attempts.holdsRecords(updatedKeys, updatedKeys)
+        && execution.getCredits().entrySet().containsAll(attempt.getCredits().entrySet())
+        && Collections.disjoint(keys, attempt.getCredits().keySet());
   }
 
   private void prepareChanges(Map<ByteString, Record> records) {

@@ -288,7 +288,10 @@ final class TransactionCall implements Attempt.Listener {
         () -> {
           if (locksEarly) {
             delegation.lockEarly(
-                RequestPlanner.findExpectedKeys(request), keys, attempts.getAdmission());
+                RequestPlanner.findExpectedKeys(request),
+                keys,
+                requireNonNull(execution).getCredits(),
+                attempts.getAdmission());
           }
           delegation.submitRequest(request, readRecords, attempts.getAdmission(), onResult);
         });

@@ -15,6 +15,12 @@ public interface TransactionContext {
   void declareWrites(List<String> keys);
 
   /**
+   * Declares a write that is expected to be a credit of {@code amount}; see {@link
+   * org.quorate.protocol.Credits}. Its lock is shared. Affects latency only.
+   */
+  void declareCredit(String key, long amount);
+
+  /**
    * Reads {@code keys} in one snapshot with everything that this execution has read before. Runs
    * exactly one of the callbacks. One read at a time.
    *

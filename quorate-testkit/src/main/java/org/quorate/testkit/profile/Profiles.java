@@ -38,6 +38,8 @@ public final class Profiles {
           "skewed",
           "hot-record",
           "sell-out",
+          "popular-calendar",
+          "lending-skewed",
           "large-values",
           "many-records",
           "loopback",

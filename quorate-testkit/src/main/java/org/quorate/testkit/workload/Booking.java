@@ -133,6 +133,7 @@ final class Booking implements TransactionBody {
       List<String> stepKeys = readSteps.next();
       if (!readSteps.hasNext()) {
         transaction.declareWrites(plan.declaredKeys());
+        plan.listCredits(workload.dataset()).forEach(transaction::declareCredit);
       }
       transaction.read(
           stepKeys,

@@ -1,5 +1,7 @@
 package org.quorate.testkit.workload;
 
+import com.google.common.collect.Maps;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.api.TransactionId;
@@ -34,6 +36,14 @@ record BookingPlan(
         : readSteps.get(0);
   }
 
+  /** Returns the amounts of the declared keys that are credited with no guard. */
+  Map<String, Long> listCredits(Dataset dataset) {
+    Map<String, Long> credits = new LinkedHashMap<>();
+    Maps.filterKeys(amounts, dataset::isBusyAccount)
+        .forEach((index, amount) -> credits.put(dataset.getKey(index), amount));
+    return Maps.filterKeys(credits, declaredKeys::contains);
+  }
+
   /** Puts the {@code records} that were read, and sends guarded updates to the others. */
   TransactionRequest createRequest(
       Dataset dataset, TransactionId id, Map<String, VersionedValue> records) {
@@ -48,6 +58,8 @@ record BookingPlan(
                 key, dataset.encodeValue(index, Dataset.decodeBalance(record) + amount, writer));
           } else if (dataset.isLedger(index)) {
             request.append(key, "booked " + writer + "\n");
+          } else if (dataset.isBusyAccount(index)) {
+            request.add(key, amount);
           } else {
             request.add(key, amount, 0, Long.MAX_VALUE);
           }

@@ -123,6 +123,10 @@ public final class Dataset {
     return random.nextInt(firstBusyAccountIndex, firstLedgerIndex);
   }
 
+  boolean isBusyAccount(int index) {
+    return index >= firstBusyAccountIndex && index < firstLedgerIndex;
+  }
+
   boolean isDeposit(int index) {
     return index >= firstDepositIndex && index < firstBusyAccountIndex;
   }

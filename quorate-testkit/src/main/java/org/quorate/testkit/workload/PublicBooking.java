@@ -1,5 +1,6 @@
 package org.quorate.testkit.workload;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.HashMap;
@@ -87,10 +88,13 @@ final class PublicBooking {
     // A client with default options reports no phase.
     report.getTimer().enterPhase(PhaseObserver.Phase.LOCK);
     Map<String, VersionedValue> records = new HashMap<>();
+    Map<String, Long> credits =
+        plan.readSteps().isEmpty() ? Map.of() : plan.listCredits(context.workload().dataset());
     for (Iterator<List<String>> steps = plan.readSteps().iterator(); steps.hasNext(); ) {
       List<String> keys = steps.next();
       if (!steps.hasNext()) {
         transaction.declareWrites(plan.declaredKeys());
+        credits.forEach(transaction::add);
       }
       Map<String, VersionedValue> stepRecords = transaction.getAll(keys);
       current.recorder().recordReads(stepRecords);
@@ -106,7 +110,8 @@ final class PublicBooking {
         plan.createRequest(context.workload().dataset(), current.id(), records);
     current.recorder().recordRequest(request);
     report.setReads(records);
-    request.getWrites().forEach((key, write) -> applyWrite(transaction, key, write));
+    Maps.filterKeys(request.getWrites(), key -> !credits.containsKey(key))
+        .forEach((key, write) -> applyWrite(transaction, key, write));
   }
 
   private static void applyWrite(Transaction transaction, String key, Write write) {

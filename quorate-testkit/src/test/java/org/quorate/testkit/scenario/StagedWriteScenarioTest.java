@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.quorate.node.owner.BreakBallot;
+import org.quorate.protocol.Credits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.routing.ShardRoute;
@@ -22,6 +24,7 @@ import org.quorate.protocol.wire.StagedCommit;
 import org.quorate.protocol.wire.StagedWriteReply;
 import org.quorate.protocol.wire.StagedWriteReply.State;
 import org.quorate.protocol.wire.StagedWriteRequest;
+import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 
@@ -51,6 +54,51 @@ final class StagedWriteScenarioTest extends Scenario {
 
     callOwner(createWrite());
     assertThat(checkWrite(2).getState()).isEqualTo(State.PREPARED);
+  }
+
+  @Test
+  void recordProvesCreditByItsTimestamp() {
+    long timestamp = callOwner(createPrepare(ATTEMPT_ID + 1)).getBreakReply().getTimestamp();
+
+    assertThat(checkCredit(timestamp)).isEqualTo(State.PREPARED);
+    assertThat(checkCredit(timestamp + 1)).isEqualTo(State.UNPREPARED);
+  }
+
+  @Test
+  void breakExcludesOnlyCreditAboveItsTimestamp() {
+    long timestamp = callOwner(createPrepare(ATTEMPT_ID)).getBreakReply().getTimestamp();
+    BreakBallot ballot =
+        new BreakBallot(
+            client.getSession().getContext(),
+            ENCODED_KEY,
+            getOrigin(),
+            /* mayBreak= */ true,
+            "locks",
+            () -> {});
+
+    client.execute(
+        () ->
+            ballot.start(
+                transactionId,
+                Register.newBuilder().setAttemptId(ATTEMPT_ID).setPromisedBallot(1).build()));
+    runSeconds(1);
+
+    assertThat(checkCredit(timestamp)).isNotEqualTo(State.BROKEN);
+    assertThat(checkCredit(timestamp + 1)).isEqualTo(State.BROKEN);
+  }
+
+  @Test
+  void creditLockGetsNoOtherChange() {
+    callOwner(createLockRequest(LockRequest.Entry.newBuilder().setSkippable(true).setCredit(5)));
+
+    Message reply =
+        callOwner(
+            createLockRequest(
+                LockRequest.Entry.newBuilder()
+                    .setMode(LockRequest.Mode.UPGRADE)
+                    .setChange(Credits.createChange(7))));
+
+    assertThat(reply.getVotes().getVotes(0).getKind()).isEqualTo(Vote.Kind.LATE);
   }
 
   @Test
@@ -123,12 +171,21 @@ final class StagedWriteScenarioTest extends Scenario {
     return checkWrite(ENCODED_KEY, version);
   }
 
+  private State checkCredit(long timestamp) {
+    return checkWrite(ENCODED_KEY, /* version= */ 0, timestamp).getState();
+  }
+
   private StagedWriteReply checkWrite(ByteString key, long version) {
+    return checkWrite(key, version, /* timestamp= */ 1);
+  }
+
+  private StagedWriteReply checkWrite(ByteString key, long version, long timestamp) {
     StagedWriteRequest.Builder request =
         StagedWriteRequest.newBuilder()
             .setTransactionId(transactionId)
             .setAttemptId(ATTEMPT_ID)
             .setEpoch(getRoute().getEpoch())
+            .setTimestamp(timestamp)
             .setWrite(
                 StagedCommit.Write.newBuilder()
                     .setKey(key)

@@ -98,6 +98,7 @@ public final class Attempt implements RegisterCall.Listener {
   private final Map<ByteString, LockedRecord> lockedRecords = new LinkedHashMap<>();
 
   private final OmittedValues omittedValues = new OmittedValues();
+  private final CreditLocks credits = new CreditLocks();
 
   /** The configurations whose grants the attempt relies on. */
   private final Set<QuorumOrigin> origins = new LinkedHashSet<>();
@@ -212,6 +213,7 @@ public final class Attempt implements RegisterCall.Listener {
     endRound(AttemptState.READING);
     Set<ByteString> newKeys =
         new LinkedHashSet<>(Sets.filter(read.keys(), key -> !hasRecord(key, read.valueKeys())));
+    credits.addRequests(read, requestedKeys);
     newKeys.addAll(Sets.difference(read.declaredKeys(), requestedKeys));
     if (!hasReceiptLock) {
       newKeys.add(receiptKey);
@@ -243,6 +245,11 @@ public final class Attempt implements RegisterCall.Listener {
     return requests.getReadKeys();
   }
 
+  /** Returns the amounts for which it has requested credit locks. It can commit no other change. */
+  public Map<ByteString, Long> getCredits() {
+    return credits.getAmounts();
+  }
+
   /** Returns a view of the records of the read-locked keys. */
   public Map<ByteString, Record> getRecords() {
     return Maps.transformValues(lockedRecords, LockedRecord::record);
@@ -270,7 +277,9 @@ public final class Attempt implements RegisterCall.Listener {
     Map<ByteString, LockedRecord> added = new LinkedHashMap<>();
     records.forEach(
         (key, locked) -> {
-          if (read.isSkippable(key) && locked.lacksValue()) {
+          if (getCredits().containsKey(key)) {
+            credits.addGrant(key, locked);
+          } else if (read.isSkippable(key) && locked.lacksValue()) {
             omittedValues.addRecord(key, locked);
           } else if (!key.equals(receiptKey)) {
             added.put(key, locked);
@@ -355,6 +364,10 @@ public final class Attempt implements RegisterCall.Listener {
     if (locked.size() > lockedRecords.size()) {
       context.countEvent("attempts_with_suffix");
     }
+    if (!getCredits().isEmpty()) {
+      context.countEvent("attempts_with_credit");
+    }
+    locked.putAll(credits.findGrants(changes));
     WriteSet writeSet = new WriteSet(receiptChange, converted, references, valueHashes, locked);
     boolean isReadLocked = hasReceiptLock && writeSet.getVotedKeys().isEmpty();
     LockRequest.Builder request =

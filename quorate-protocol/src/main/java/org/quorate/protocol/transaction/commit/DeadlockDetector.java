@@ -1,11 +1,11 @@
 package org.quorate.protocol.transaction.commit;
 
-import org.quorate.protocol.rpc.PeerContext;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.wire.WaitNotice;
 

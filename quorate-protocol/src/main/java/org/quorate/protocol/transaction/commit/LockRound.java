@@ -269,8 +269,9 @@ abstract class LockRound extends QuorumCall<Vote> {
   /** Returns whether the older requests would take more than half of the remaining timeout. */
   private boolean isQueueTooLong(Vote vote) {
     long commitMillis =
-        Math.max(vote.getTurnMillis(),
-        context.requester().getRoundTrip().getMeanMillis() * 4 / 3 + COMMIT_OVERHEAD_MILLIS);
+        Math.max(
+            vote.getTurnMillis(),
+            context.requester().getRoundTrip().getMeanMillis() * 4 / 3 + COMMIT_OVERHEAD_MILLIS);
     long remainingMillis = attempt.getExpiresAtMillis() - context.clock().getMillis();
     return vote.getQueuePosition() * commitMillis > Math.max(remainingMillis / 2, 0);
   }

@@ -1,10 +1,10 @@
 package org.quorate.protocol.transaction.commit;
 
-import org.quorate.protocol.RecordLock;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Vote;
 
@@ -20,7 +20,8 @@ final class QueueRound extends LockRound {
   /**
    * Creates a round for {@code entry} and the receipt.
    *
-   * @param waitsForPredecessors if false, the round ends once one predecessor is left, so that the next round overlaps with its commit
+   * @param waitsForPredecessors if false, the round ends once one predecessor is left, so that the
+   *     next round overlaps with its commit
    */
   QueueRound(
       Attempt attempt, LockRequest.Entry entry, boolean waitsForPredecessors, Runnable onGranted) {

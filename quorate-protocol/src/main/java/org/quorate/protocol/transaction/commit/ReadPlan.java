@@ -13,6 +13,7 @@ import org.quorate.protocol.wire.Record;
  * @param valueKeys the keys whose values are needed even if they are large
  * @param declaredKeys further keys, which are locked unless an owner skips them; see {@link
  *     OmittedValues}
+ * @param credits the amounts of the credits among the declared keys, which get credit locks
  * @param knownRecords the versions that the call has read before, which need no download. A round
  *     that abandons its attempt after a long wait adds those that it has downloaded
  * @param isForFunction whether the function sees the records, which must then form a snapshot
@@ -22,6 +23,7 @@ public record ReadPlan(
     Set<ByteString> keys,
     Set<ByteString> valueKeys,
     Set<ByteString> declaredKeys,
+    Map<ByteString, Long> credits,
     Map<ByteString, Record> knownRecords,
     boolean isForFunction,
     long holdMillis) {
@@ -31,6 +33,7 @@ public record ReadPlan(
           ImmutableSet.of(),
           ImmutableSet.of(),
           ImmutableSet.of(),
+          ImmutableMap.of(),
           ImmutableMap.of(),
           /* isForFunction= */ false,
           /* holdMillis= */ 0);

@@ -155,9 +155,12 @@ final class ReadRound extends LockRound {
 
   @Override
   protected LockRequest.Entry.Builder createEntry(ByteString key) {
-    return LockRequest.Entry.newBuilder()
-        .setMode(LockRequest.Mode.READ)
-        .setSkippable(plan.isSkippable(key));
+    LockRequest.Entry.Builder entry =
+        LockRequest.Entry.newBuilder()
+            .setMode(LockRequest.Mode.READ)
+            .setSkippable(plan.isSkippable(key));
+    Long credit = attempt.getCredits().get(key);
+    return credit == null ? entry : entry.setCredit(credit);
   }
 
   @Override

@@ -3,7 +3,6 @@ package org.quorate.protocol.transaction.commit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -184,10 +183,6 @@ final class WritePhase implements FloorCheck.Listener {
     attempt.reportNextStep();
   }
 
-  private Set<ByteString> getUpdatedKeys() {
-    return Maps.filterValues(writeSet.getChanges(), Records::isShared).keySet();
-  }
-
   private static boolean hasSummedClaims(Vote vote) {
     return Iterables.any(vote.getClaimsList(), claim -> claim.getAttemptId() == 0);
   }
@@ -331,7 +326,7 @@ final class WritePhase implements FloorCheck.Listener {
     private void evaluateGuards() {
       splitRoundCount = 0;
       orderReportCount += reportsOrder ? 1 : 0;
-      for (ByteString key : getUpdatedKeys()) {
+      for (ByteString key : writeSet.getUpdatedKeys()) {
         List<Vote> grants = getTarget(key).getTally().getReplies(this::isUsable);
         Claim own = Escrow.createClaim(requireNonNull(writeSet.getChanges().get(key))).build();
         if (Escrow.permitsGrants(grants, own, claim -> true)) {

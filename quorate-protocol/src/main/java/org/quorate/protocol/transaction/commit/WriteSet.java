@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -63,9 +64,11 @@ public final class WriteSet {
     changes.forEach(
         (key, change) -> {
           Proposal.Condition.Builder condition = Proposal.Condition.newBuilder().setKey(key);
-          builder.addConditions(
-              change.hasReplace() ? condition : condition.setClaim(Escrow.createClaim(change)));
           LockedRecord locked = lockedRecords.get(key);
+          builder.addConditions(
+              change.hasReplace() || locked != null
+                  ? condition
+                  : condition.setClaim(Escrow.createClaim(change)));
           LockRequest.Entry.Builder entry =
               createEntry(
                   key,
@@ -138,6 +141,11 @@ public final class WriteSet {
     return Maps.filterValues(entries, entry -> entry.getMode() == LockRequest.Mode.VOTE).keySet();
   }
 
+  /** Returns the voted keys with a guarded update. */
+  Set<ByteString> getUpdatedKeys() {
+    return Sets.filter(getVotedKeys(), key -> Records.isShared(getEntry(key).getChange()));
+  }
+
   /** Returns whether the owners of {@code key} answer at once, with no wait for a rival. */
   boolean isInline(ByteString key) {
     return inlineKeys.contains(key);
@@ -170,7 +178,10 @@ public final class WriteSet {
             staged.addWrites(
                 StagedCommit.Write.newBuilder()
                     .setKey(key)
-                    .setVersion(Records.getInstalledVersion(entry.getChange().getReplace()))
+                    .setVersion(
+                        entry.getChange().hasReplace()
+                            ? Records.getInstalledVersion(entry.getChange().getReplace())
+                            : 0)
                     .setLockOrigin(entry.getLockOrigin())));
     Proposal.Builder result = createProposal(commitTimestamp).clearConditions();
     return result.setDecision(result.getDecision().toBuilder().setStaged(staged));
@@ -192,7 +203,7 @@ public final class WriteSet {
     for (Map.Entry<ByteString, LockedRecord> locked : lockedRecords.entrySet()) {
       ByteString key = locked.getKey();
       Change change = addUnchangedValue(requireNonNull(changes.get(key)), locked.getValue());
-      if (Records.writesValue(change)
+      if (Proposals.canStageChange(change)
           && !references.containsKey(key)
           && !locked.getValue().exceedsDiskLimit()) {
         inline.put(key, change);
@@ -210,7 +221,7 @@ public final class WriteSet {
   }
 
   private static Change addUnchangedValue(Change change, LockedRecord locked) {
-    if (Records.isSelfContained(change) || locked.lacksValue()) {
+    if (!change.hasReplace() || Records.isSelfContained(change) || locked.lacksValue()) {
       return change;
     }
     Change.Replace.Builder replace = change.getReplace().toBuilder();

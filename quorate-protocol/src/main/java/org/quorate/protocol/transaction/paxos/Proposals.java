@@ -7,8 +7,11 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.quorate.api.Limits;
+import org.quorate.protocol.Credits;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.StagedCommit;
@@ -24,6 +27,11 @@ public final class Proposals {
   public static final int MAX_RELAY_SHARD_COUNT = 1;
 
   private Proposals() {}
+
+  /** Returns whether an owner that has only {@code change} and the key's lock can prepare it. */
+  public static boolean canStageChange(Change change) {
+    return Records.writesValue(change) || Credits.isCredit(change);
+  }
 
   /** Returns the keys that {@code proposal} changes beside its writes. */
   public static List<ByteString> listKeys(Proposal proposal) {
@@ -84,7 +92,7 @@ public final class Proposals {
         !write.getKey().isEmpty()
             && write.getKey().size() <= Limits.MAX_KEY_BYTES
             && !write.getKey().equals(receiptKey)
-            && write.getVersion() > 0
+            && write.getVersion() >= (Keys.isReceiptKey(write.getKey()) ? 1 : 0)
             && Shards.isValid(write.getLockOrigin().getShard()),
         "invalid staged write: key of %s bytes, version %s, origin shard %s",
         write.getKey().size(),

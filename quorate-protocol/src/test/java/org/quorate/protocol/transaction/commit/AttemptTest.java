@@ -189,6 +189,7 @@ class AttemptTest {
                   Set.of(KEY),
                   Set.of(),
                   Map.of(),
+                  Map.of(),
                   /* isForFunction= */ true,
                   /* holdMillis= */ 0),
               records -> callbacks.add("onRecords"));

@@ -44,7 +44,8 @@ public final class BreakInvariant implements MessageObserver {
   private final Set<Long> abandonedAttempts = new HashSet<>();
   private final Set<LockId> breaksBeforeAbandon = new HashSet<>();
   private final Map<LockId, Long> expectedVersions = new HashMap<>();
-  private final Table<Long, ByteString, Long> brokenVersions = HashBasedTable.create();
+  private final Map<LockId, Long> creditTimestamps = new HashMap<>();
+  private final Table<Long, ByteString, LockBreak> breaks = HashBasedTable.create();
 
   /** Creates a check of the records whose key fails {@code isExempt}. */
   public BreakInvariant(Predicate<ByteString> isExempt) {
@@ -68,9 +69,12 @@ public final class BreakInvariant implements MessageObserver {
     for (LockRequest.Entry entry : request.getEntriesList()) {
       if (entry.getMode() == LockRequest.Mode.WRITE
           || entry.getMode() == LockRequest.Mode.UPGRADE) {
-        expectedVersions.put(
-            new LockId(request.getAttemptId(), entry.getKey()),
-            entry.getChange().getReplace().getExpectedVersion());
+        LockId lock = new LockId(request.getAttemptId(), entry.getKey());
+        if (entry.getChange().hasReplace()) {
+          expectedVersions.put(lock, entry.getChange().getReplace().getExpectedVersion());
+        } else {
+          creditTimestamps.merge(lock, request.getTimestamp(), Math::min);
+        }
       }
     }
   }
@@ -116,7 +120,7 @@ public final class BreakInvariant implements MessageObserver {
     }
     chosenValues.checkValue(new LockId(register.getAttemptId(), request.getKey()), value, sender);
     if (value.hasBrokenVersion()) {
-      brokenVersions.put(register.getAttemptId(), request.getKey(), value.getBrokenVersion());
+      breaks.put(register.getAttemptId(), request.getKey(), value);
       if (!abandonedAttempts.contains(register.getAttemptId())) {
         breaksBeforeAbandon.add(new LockId(register.getAttemptId(), request.getKey()));
       }
@@ -125,15 +129,17 @@ public final class BreakInvariant implements MessageObserver {
   }
 
   private void checkAttempt(long attemptId) {
-    for (Map.Entry<ByteString, Long> broken : brokenVersions.row(attemptId).entrySet()) {
+    for (Map.Entry<ByteString, LockBreak> broken : breaks.row(attemptId).entrySet()) {
       LockId lock = new LockId(attemptId, broken.getKey());
-      if (expectedVersions.getOrDefault(lock, -1L) >= broken.getValue()
+      LockBreak value = broken.getValue();
+      if ((expectedVersions.getOrDefault(lock, -1L) >= value.getBrokenVersion()
+              || creditTimestamps.getOrDefault(lock, 0L) > value.getBrokenTimestamp())
           && ((deliveredWrites.contains(lock) && breaksBeforeAbandon.contains(lock))
               || committedAttempts.contains(attemptId))) {
         throw new SimulationFailure(
             "write_under_broken_lock",
             "attempt %d has written %s, whose lock is broken at version %d"
-                .formatted(attemptId, lock.key().toStringUtf8(), broken.getValue()));
+                .formatted(attemptId, lock.key().toStringUtf8(), value.getBrokenVersion()));
       }
     }
   }

@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -100,20 +101,24 @@ final class TransactionGenerator {
                 keys,
                 choices.drawSubset(keys),
                 plan.reachesLimits() ? keys : drawKeys()));
+    Map<String, Long> credits = drawCredits(keys);
     return (context, executor) -> {
       List<String> readKeys = choices.drawChance(0.3) ? drawReadKeys(keys) : usualReadKeys;
       context.declareWrites(declaredKeys);
+      credits.forEach(context::declareCredit);
       readInSteps(
           context,
           executor,
           Lists.partition(readKeys, stepSize),
-          cancels ? context::cancel : () -> context.commit(drawWrites(keys, readKeys).build()));
+          cancels
+              ? context::cancel
+              : () -> context.commit(drawWrites(keys, readKeys, credits).build()));
     };
   }
 
   /** Returns a request on {@code keys} that expects the versions of {@code records}. */
   TransactionRequest drawRequest(List<String> keys, Map<String, VersionedValue> records) {
-    TransactionRequest.Builder request = drawWrites(keys, records.keySet());
+    TransactionRequest.Builder request = drawWrites(keys, records.keySet(), drawCredits(keys));
     new TreeMap<>(records).forEach((key, record) -> request.expect(key, record.getVersion()));
     return request.build();
   }
@@ -169,7 +174,8 @@ final class TransactionGenerator {
     }
   }
 
-  private TransactionRequest.Builder drawWrites(List<String> keys, Collection<String> checkedKeys) {
+  private TransactionRequest.Builder drawWrites(
+      List<String> keys, Collection<String> checkedKeys, Map<String, Long> credits) {
     TransactionRequest.Builder request = TransactionRequest.newBuilder();
     int maxValueBytes =
         Math.min(
@@ -177,7 +183,10 @@ final class TransactionGenerator {
             Limits.MAX_TRANSACTION_BYTES / keys.size() - Limits.MAX_KEY_BYTES);
     for (String key : keys) {
       boolean onlyChecked = checkedKeys.contains(key) && choices.drawChance(0.15);
-      if (!onlyChecked) {
+      Long credit = credits.get(key);
+      if (credit != null && choices.drawChance(0.9)) {
+        request.add(key, credit);
+      } else if (!onlyChecked) {
         request.write(key, drawWrite(key, checkedKeys.contains(key), maxValueBytes));
       }
     }
@@ -211,6 +220,17 @@ final class TransactionGenerator {
                 choices.drawLogUniform(choices.drawChance(0.1) ? maxValueBytes : 1, maxValueBytes)
             : 0;
     return new Write.Put(createUniqueValue(size), minVersion);
+  }
+
+  /** Draws the credits that a function declares. It may still read their keys, or write others. */
+  private Map<String, Long> drawCredits(List<String> keys) {
+    Map<String, Long> credits = new LinkedHashMap<>();
+    for (String key : keys) {
+      if (key.startsWith(COUNTER_PREFIX) && choices.drawChance(0.4)) {
+        credits.put(key, (long) choices.drawInteger(0, 3));
+      }
+    }
+    return credits;
   }
 
   private Write drawAdd() {
