@@ -202,6 +202,9 @@ final class RequestCommit {
             });
     // Under read locks, round 2 overlaps with the forwarding between the owners.
     Attempt holder = attempts.getOpenAttempt();
+    if (holder != null) {
+      holder.holdLocks(holder.getMaxUploadMillis());
+    }
     upload.setEarlyCallbackCondition(
         () -> holder != null && attempts.getOpenAttempt() == holder && context.isWideArea());
     call.startUpload(upload);

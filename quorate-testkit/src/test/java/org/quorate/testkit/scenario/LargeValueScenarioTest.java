@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
@@ -229,6 +230,33 @@ final class LargeValueScenarioTest extends Scenario {
 
     assertCommitted(call);
     verifyRecord(2, LARGE_VALUE);
+  }
+
+  /** A function may hold the locks for 1.2 s on these links, and an upload for 2.4 s. */
+  @ParameterizedTest
+  @CsvSource({"2200, 1", "2600, 2"})
+  void keepsLocksDuringUploadUpToLimit(int delayMillis, long expectedAttemptCount) {
+    startCluster(3);
+    writeRecords(Map.of(KEY, LARGE_VALUE));
+    SimulatedClient client = addClient();
+    client.readSnapshot(List.of("other"));
+    MessageRule transfer = holdMessages(matchKind(BodyCase.VALUE_OFFER));
+    Call call =
+        startTransaction(
+            client,
+            transaction ->
+                transaction.read(
+                    List.of(KEY),
+                    records -> transaction.commit(createBlindPut(LARGE_VALUE + "new")),
+                    () -> {}));
+    awaitMatches(transfer, 1);
+
+    cluster.runFor(Duration.ofMillis(delayMillis));
+    transfer.release();
+
+    assertCommitted(call);
+    assertThat(client.getCounters().getCounts()).containsEntry("attempts", expectedAttemptCount);
+    verifyRecord(3, LARGE_VALUE + "new");
   }
 
   @Test

@@ -316,11 +316,16 @@ public final class Attempt implements RegisterCall.Listener {
       return;
     }
     setState(AttemptState.LOCKED);
-    stateOperation =
-        context.schedule(
-            Math.max(getMaxWaitMillis(), read.holdMillis()),
-            () -> abandon(new AttemptFailure(Kind.IDLE)));
+    holdLocks(Math.max(getMaxWaitMillis(), read.holdMillis()));
     callback.accept(getRecords());
+  }
+
+  /** Restarts the limit on the read locks of an attempt that waits for its changes. */
+  public void holdLocks(long millis) {
+    if (state == AttemptState.LOCKED) {
+      stateOperation.cancel();
+      stateOperation = context.schedule(millis, () -> abandon(new AttemptFailure(Kind.IDLE)));
+    }
   }
 
   /** Adds {@code added}, or abandons the attempt and returns false if an origin is replaced. */
@@ -722,6 +727,11 @@ public final class Attempt implements RegisterCall.Listener {
   /** Returns how long the attempt holds its locks while it waits for one key or its function. */
   long getMaxWaitMillis() {
     return 3L * requests.getRecoveryDelayMillis();
+  }
+
+  /** An upload needs several round trips for slow start, forwarding and retransmissions. */
+  public long getMaxUploadMillis() {
+    return 2 * getMaxWaitMillis();
   }
 
   /** Silence ends a round sooner, so that the attempts behind its locks stay within their limit. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -55,7 +56,9 @@ public final class ValueUpload extends QuorumCall<Integer> {
   private static final int MIN_WINDOW_BYTES = 56 * 1024;
 
   /** The repair of a larger upload could keep its attempt's locks for many seconds. */
-  private static final int MAX_EARLY_BYTES = 2 * MIN_WINDOW_BYTES;
+  private static final int MAX_EARLY_WINDOW_COUNT = 2;
+
+  private static final long MIN_QUEUE_MILLIS = 20;
 
   /** Half of the shortest time for which an owner keeps an unused value. */
   private static final long RENEWAL_MILLIS = 10_000;
@@ -197,7 +200,7 @@ public final class ValueUpload extends QuorumCall<Integer> {
 
   private boolean hasDeliveredPieces() {
     return sentMillisByDelivery.isEmpty()
-        && countUploadBytes() <= MAX_EARLY_BYTES
+        && countUploadBytes() <= MAX_EARLY_WINDOW_COUNT * windowBytes
         && Iterables.all(
             transfersByKey.values(), transfer -> transfer.sentCount == transfer.pieces.size());
   }
@@ -260,9 +263,7 @@ public final class ValueUpload extends QuorumCall<Integer> {
       Delivery delivery = new Delivery(transfer, index, owner);
       Long sentMillis = hasPiece(pieceMask, index) ? sentMillisByDelivery.remove(delivery) : null;
       if (sentMillis != null) {
-        boolean wasQueued =
-            nowMillis - sentMillis
-                > context.requester().getRoundTrip().getMeanMillis() * 9 / 8 + 20;
+        boolean wasQueued = nowMillis - sentMillis > getUnqueuedLimitMillis(owner);
         if (!wasQueued) {
           timedOutOwnerKeys.clear();
         }
@@ -271,6 +272,16 @@ public final class ValueUpload extends QuorumCall<Integer> {
             Math.max(windowBytes + (wasQueued ? -pieceBytes : pieceBytes), MIN_WINDOW_BYTES);
       }
     }
+  }
+
+  /** Owners differ in distance. The margin covers jitter and the pacing of one piece. */
+  private long getUnqueuedLimitMillis(Peer owner) {
+    long meanMillis = context.requester().getRoundTrip().getMeanMillis();
+    return context
+            .requester()
+            .getShardLatencies()
+            .estimateQuorumMillis(ImmutableList.of(owner), meanMillis)
+        + Math.max(meanMillis / 2, MIN_QUEUE_MILLIS);
   }
 
   private void sendPieces() {
