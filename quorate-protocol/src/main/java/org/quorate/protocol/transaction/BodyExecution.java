@@ -317,6 +317,9 @@ final class BodyExecution implements TransactionContext {
       return;
     }
     context.countEvent("executions_revalidated_stale");
+    if (commit == null) {
+      retryPlan.recordStaleExecution();
+    }
     Attempt attempt = attempts.getOpenAttempt();
     if (attempt != null && attempt.hasQueuedChange()) {
       attempts.releaseAttempt(/* isDeclined= */ false);

@@ -155,6 +155,13 @@ final class RetryPlan {
     readMode = hasLargeReads ? ReadMode.SNAPSHOT : ReadMode.DELEGATED;
   }
 
+  /** Records that a later read has shown an earlier one to be stale. Only locks prevent another. */
+  void recordStaleExecution() {
+    if (readMode == ReadMode.OPTIMISTIC) {
+      readMode = ReadMode.LOCKING;
+    }
+  }
+
   /** Records that a rival has overtaken the validation of a refusal. */
   void recordFailedValidation() {
     hasFailedValidation = true;

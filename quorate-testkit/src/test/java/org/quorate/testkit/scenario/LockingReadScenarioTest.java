@@ -159,31 +159,6 @@ class LockingReadScenarioTest extends ShardedScenario {
   }
 
   @Test
-  void slowClientHoldsNoRecordLockWhileItReads() {
-    startCluster(3);
-    SimulatedClient slow = cluster.addClient();
-    SimulatedClient rival = addClient();
-    LinkModel links = cluster.getSettings().links();
-    cluster
-        .getNetwork()
-        .setLinkModel(
-            (sender, recipient, random) ->
-                links.sampleDelayMicros(sender, recipient, random)
-                    + (sender.equals(slow.getHost()) ? 1_000_000 : 0));
-    for (int index = 0; index < 5; index++) {
-      slow.readSnapshot(List.of(KEY));
-    }
-    Call call = startIncrement(slow);
-    waitUntil(() -> !reads.isEmpty());
-
-    assertThat(countStoredLocks(nodeA, KEY)).isZero();
-    assertCommitted(startIncrement(rival));
-
-    assertCommitted(call);
-    verifyRecord(3, "12");
-  }
-
-  @Test
   void readLockIncludesGuardedUpdatesThatNoOwnerHasFolded() {
     startCluster(3);
     List<SimulatedClient> updaters = addClients(2);
