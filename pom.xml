@@ -21,6 +21,7 @@
     <module>quorate-transport</module>
     <module>quorate-client</module>
     <module>quorate-node</module>
+    <module>quorate-procedure</module>
     <module>quorate-test-cluster</module>
     <module>quorate-gateway</module>
     <module>quorate-http-client</module>
@@ -36,6 +37,8 @@
     <animal.sniffer.skip>true</animal.sniffer.skip>
     <!-- The third-party artifacts that a release copies into this module's jar. -->
     <bundled.artifacts>none:none</bundled.artifacts>
+    <!-- CEL and its libraries, which every jar of quorate-procedure contains under other names. -->
+    <cel.artifacts>dev.cel:*,com.google.protobuf:protobuf-java,com.google.re2j:*,com.google.auto.value:*,org.antlr:*,org.threeten:*</cel.artifacts>
     <!-- Test classes run in this many JVMs for each module; C is the number of cores. -->
     <test.forks>0.25C</test.forks>
     <protobuf.version>4.36.2</protobuf.version>

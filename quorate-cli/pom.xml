@@ -18,6 +18,12 @@
   </properties>
 
   <dependencies>
+    <!-- First, for the order of the class path; see its POM. -->
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-procedure</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>org.quorate</groupId>
       <artifactId>quorate-gateway</artifactId>
@@ -100,7 +106,7 @@
             <configuration>
               <outputFile>${project.build.directory}/quorate.jar</outputFile>
               <artifactSet>
-                <excludes>${testkit.artifacts}</excludes>
+                <excludes>${testkit.artifacts},${cel.artifacts}</excludes>
               </artifactSet>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

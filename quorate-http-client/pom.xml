@@ -15,6 +15,13 @@
   </properties>
 
   <dependencies>
+    <!-- First, for the order of the class path; see its POM. -->
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-procedure</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.quorate</groupId>
       <artifactId>quorate-client</artifactId>

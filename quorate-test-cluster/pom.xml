@@ -11,6 +11,12 @@
   <description>An in-process Quorate network for applications' tests.</description>
 
   <dependencies>
+    <!-- First, for the order of the class path; see its POM. -->
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-procedure</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>org.quorate</groupId>
       <artifactId>quorate-client</artifactId>

@@ -30,11 +30,15 @@
       <groupId>org.quorate</groupId>
       <artifactId>quorate-test-cluster</artifactId>
       <version>${quorate.version}</version>
-      <!-- A minified app runs no gateway. -->
+      <!-- A minified app runs no gateway and no procedure. -->
       <exclusions>
         <exclusion>
           <groupId>org.quorate</groupId>
           <artifactId>quorate-gateway</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.quorate</groupId>
+          <artifactId>quorate-procedure</artifactId>
         </exclusion>
       </exclusions>
     </dependency>

@@ -18,6 +18,7 @@ import type {
   ChangePage,
   ListOptions,
   Outcome,
+  ProcedureValue,
   RecordPage,
   Refusal,
   Snapshot,
@@ -31,6 +32,7 @@ import {
   type ChangePageJson,
   decodeChangePage,
   decodeSnapshot,
+  encodeCall,
   encodeKeyRequest,
   encodeRequest,
   type HttpRequest,
@@ -48,9 +50,18 @@ export interface RunOptions {
   readonly onTransactionId?: (id: string) => void | Promise<void>;
 }
 
-function listKeys(request: TransactionRequest): string[] {
-  const { expect, put, add, append } = request;
-  return [...Object.keys({ ...expect, ...put, ...add, ...append }), ...(request.delete ?? [])];
+/** What a PUT commits. Only a node knows the keys of a procedure. */
+interface Submission {
+  readonly path: "transactions" | "calls";
+  readonly body: string;
+  readonly keys?: string[];
+}
+
+function createSubmission(request: TransactionRequest): Submission {
+  const body = encodeRequest(request);
+  const { expect, put, add, append, delete: deletions = [] } = request;
+  const keys = [...Object.keys({ ...expect, ...put, ...add, ...append }), ...deletions];
+  return { path: "transactions", body, keys };
 }
 
 function createMismatch(id: string, key: string): Refusal {
@@ -157,10 +168,26 @@ export class QuorateClient {
    * the outcome is unknown. If it rejects, this call has changed nothing, unless the error is a
    * `GenerationChangedError` with a `transactionId`.
    */
-  commit(id: string, request: TransactionRequest): Promise<TransactionResult> {
+  async commit(id: string, request: TransactionRequest): Promise<TransactionResult> {
+    return this.#submit(id, createSubmission(request));
+  }
+
+  /**
+   * Has a node run the published procedure `name` as one transaction, like `commit`. A commit has
+   * the procedure's `result`, and a refusal by one of its conditions has its `requirement`.
+   */
+  async callProcedure(
+    id: string,
+    name: string,
+    args: Readonly<Record<string, ProcedureValue>> = {},
+  ): Promise<TransactionResult> {
+    return this.#submit(id, { path: "calls", body: encodeCall(name, args) });
+  }
+
+  #submit(id: string, submission: Submission): Promise<TransactionResult> {
     return this.#runCall(() => {
       const wasUnknown = this.#unknownIds.removeId(id);
-      return this.#commit(id, request, this.#computeDeadline()).catch((rejection: unknown) => {
+      return this.#commit(id, submission, this.#computeDeadline()).catch((rejection: unknown) => {
         if (wasUnknown) {
           this.#unknownIds.recordResult({ id, outcome: "unknown" });
         }
@@ -248,7 +275,7 @@ export class QuorateClient {
     const refusal = execution.findRefusal(id);
     if (!failure && !refusal) {
       await options.onTransactionId?.(id);
-      return this.#commit(id, execution.buildRequest(), deadline, locks);
+      return this.#commit(id, createSubmission(execution.buildRequest()), deadline, locks);
     }
     const isOutdated =
       locks && !execution.isStale() && !(await this.#validateReads(execution.getReads(), deadline));
@@ -300,14 +327,13 @@ export class QuorateClient {
 
   async #commit(
     id: string,
-    request: TransactionRequest,
+    { path, body, keys }: Submission,
     deadline: number,
     locks?: FunctionLocks,
   ): Promise<TransactionResult> {
     const query = locks ? `call_tag=${locks.callTag}&function=true` : `call_tag=${createCallTag()}`;
-    const target = `transactions/${encodeURIComponent(id)}?${query}`;
-    const put = { method: "PUT", target, body: encodeRequest(request) };
-    const keys = listKeys(request);
+    const target = `${path}/${encodeURIComponent(id)}?${query}`;
+    const put = { method: "PUT", target, body };
     let requestCount = 0;
     try {
       return await retryUntil(deadline, async () => {

@@ -79,7 +79,10 @@ export interface TransactionRequest {
   readonly append?: Readonly<Record<string, Value>>;
 }
 
-/** The condition on one record that caused a refusal. */
+/** An argument or the result of a procedure. An integer is a bigint from 2^53 on. */
+export type ProcedureValue = string | number | bigint | boolean;
+
+/** The condition on one record, or on one part of a procedure call, that caused a refusal. */
 export type RefusalKind =
   | "below_minimum"
   | "above_maximum"
@@ -90,7 +93,10 @@ export type RefusalKind =
   | "contended"
   | "owned_by_other"
   | "invalid_owner_line"
-  | `${"read" | "write" | "append" | "debit" | "credit"}_forbidden`;
+  | "unknown_procedure"
+  | "invalid_argument"
+  | "failed_expression"
+  | `${"read" | "write" | "append" | "debit" | "credit" | "call"}_forbidden`;
 
 /** No request made with `id` has committed or can commit. */
 export interface Refusal {
@@ -103,11 +109,19 @@ export interface Refusal {
   readonly key: string | null;
   /** Whether the same transaction may commit under a new ID. */
   readonly retryable: boolean;
+  /** The name of the procedure's `require` that has failed. */
+  readonly requirement?: string;
 }
 
 /** After "unknown", commit again with the same `id`, or resolve it. */
 export type TransactionResult =
-  | { readonly id: string; readonly outcome: "committed"; readonly by_earlier_call: boolean }
+  | {
+      readonly id: string;
+      readonly outcome: "committed";
+      readonly by_earlier_call: boolean;
+      /** What a procedure has returned, if anything. */
+      readonly result?: ProcedureValue;
+    }
   | {
       readonly id: string;
       readonly outcome: "unknown" | "expired";

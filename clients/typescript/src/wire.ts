@@ -4,6 +4,7 @@ import type {
   Addition,
   ChangeEvent,
   ChangePage,
+  ProcedureValue,
   Snapshot,
   TransactionRequest,
   Value,
@@ -22,9 +23,13 @@ export interface SnapshotJson {
   lock_holder?: string;
 }
 
-/** Keeps a long version as a string, which JSON.parse would round. No JSON string can match. */
+/** Keeps a long version or result, which JSON.parse would round. No JSON string can match. */
 export function parseJson<T>(text: string): T {
-  return JSON.parse(text.replace(/"version":(\d{16,})/g, '"version":"$1"'));
+  const json = JSON.parse(text.replace(/"version":(\d{16,})/g, '"version":"$1"'));
+  if (typeof json?.result === "number" && !Number.isSafeInteger(json.result)) {
+    json.result = BigInt(/"result":(-?\d+)/.exec(text)?.[1] ?? json.result);
+  }
+  return json;
 }
 
 /** Well below the limit on a URL of any common proxy. */
@@ -97,6 +102,14 @@ export function encodeRequest(request: TransactionRequest): string {
     append: encodeObject(append, encodeValue),
   };
   return encodeObject(sections, (json) => json);
+}
+
+export function encodeCall(name: string, args: Readonly<Record<string, ProcedureValue>>): string {
+  const encodeArgument = (value: ProcedureValue) =>
+    typeof value === "string" || typeof value === "boolean"
+      ? JSON.stringify(value)
+      : encodeInteger(value);
+  return `{"procedure":${JSON.stringify(name)},"arguments":${encodeObject(args, encodeArgument)}}`;
 }
 
 function encodeObject<T>(object: Record<string, T>, encodeField: (value: T) => string): string {

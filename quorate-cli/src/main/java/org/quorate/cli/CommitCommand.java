@@ -6,10 +6,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
-import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.RecordClient;
+import org.quorate.client.Submission;
 import org.quorate.client.TransactionTimings;
 import org.quorate.gateway.json.JsonForms;
 import org.quorate.gateway.json.TimingForms;
@@ -30,11 +30,11 @@ abstract class CommitCommand extends RecordCommand {
   private @Nullable TransactionTimings timings;
 
   /** Returns the transaction. Runs before any network traffic, so bad input takes no lock. */
-  abstract TransactionRequest createRequest() throws IOException;
+  abstract Submission createSubmission() throws IOException;
 
   @Override
   public final Integer call() throws IOException {
-    TransactionRequest request = createRequest();
+    Submission request = createSubmission();
     return runWithRecordClient(client -> commitRequest(client, request));
   }
 
@@ -45,14 +45,14 @@ abstract class CommitCommand extends RecordCommand {
             printsTimings ? measured -> timings = measured.addRouteMillis(idCreationMillis) : null);
   }
 
-  private int commitRequest(RecordClient client, TransactionRequest request) {
+  private int commitRequest(RecordClient client, Submission request) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     TransactionId id =
-        givenId != null ? givenId : client.createTransactionId(request.getWrites().keySet());
+        givenId != null ? givenId : client.createTransactionId(request.listWrittenKeys());
     idCreationMillis = stopwatch.elapsed(TimeUnit.MILLISECONDS);
     TransactionResult result;
     try (ShutdownHook unused = new ShutdownHook(() -> reportUnknownOutcome(id))) {
-      result = client.withTimeout(getRemainingTimeout()).commit(id, request);
+      result = request.commitWith(client.withTimeout(getRemainingTimeout()), id);
       printResult(
           () -> JsonForms.formatResult(result, timings),
           () ->

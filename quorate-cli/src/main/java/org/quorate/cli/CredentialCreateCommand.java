@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
     footer = {
       "%nRIGHTS is a comma-separated list of read, write, append, debit, credit and own.",
       "KEYS is one key, or a prefix that ends in *.",
+      "call:NAME allows a procedure, or those with a prefix that ends in *.",
       "%nExample:",
       "  quorate credential create --invite network/invite --subject ada --expires 30d \\",
       "    --allow 'read,write:calendar/*' read,debit:deposit/ada 'credit:deposit/*'"

@@ -1,6 +1,7 @@
 package org.quorate.cli;
 
 import org.quorate.api.TransactionRequest;
+import org.quorate.client.Submission;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -13,7 +14,7 @@ final class DeleteCommand extends CommitCommand {
   private String key;
 
   @Override
-  TransactionRequest createRequest() {
-    return TransactionRequest.newBuilder().delete(key).build();
+  Submission createSubmission() {
+    return new Submission.Request(TransactionRequest.newBuilder().delete(key).build());
   }
 }

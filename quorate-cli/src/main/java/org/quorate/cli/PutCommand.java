@@ -1,6 +1,7 @@
 package org.quorate.cli;
 
 import org.quorate.api.TransactionRequest;
+import org.quorate.client.Submission;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -20,7 +21,7 @@ final class PutCommand extends CommitCommand {
   private String value;
 
   @Override
-  TransactionRequest createRequest() {
-    return TransactionRequest.newBuilder().put(key, value).build();
+  Submission createSubmission() {
+    return new Submission.Request(TransactionRequest.newBuilder().put(key, value).build());
   }
 }

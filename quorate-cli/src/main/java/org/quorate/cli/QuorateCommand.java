@@ -68,6 +68,8 @@ public final class QuorateCommand {
           PutCommand.class,
           DeleteCommand.class,
           TxnCommand.class,
+          CallCommand.class,
+          ProcedureCommand.class,
           NewIdCommand.class,
           OutcomeCommand.class,
           TimeCommand.class,

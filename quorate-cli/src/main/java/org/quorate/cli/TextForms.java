@@ -45,9 +45,12 @@ final class TextForms {
           + "): "
           + escapeText(refused.detail());
     }
-    return result instanceof TransactionResult.Committed committed && committed.byEarlierCall()
-        ? line + " (by an earlier call)"
-        : line;
+    if (result instanceof TransactionResult.Committed committed) {
+      return line
+          + (committed.byEarlierCall() ? " (by an earlier call)" : "")
+          + (committed.result() == null ? "" : ": " + escapeText(committed.result().toString()));
+    }
+    return line;
   }
 
   static String formatRecords(Map<String, VersionedValue> records) {

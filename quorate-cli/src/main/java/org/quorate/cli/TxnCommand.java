@@ -5,6 +5,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import org.quorate.api.TransactionRequest;
+import org.quorate.client.Submission;
 import org.quorate.gateway.json.TransactionParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -32,7 +33,11 @@ final class TxnCommand extends CommitCommand {
   private String fileName;
 
   @Override
-  TransactionRequest createRequest() throws IOException {
+  Submission createSubmission() throws IOException {
+    return new Submission.Request(readRequest());
+  }
+
+  private TransactionRequest readRequest() throws IOException {
     if (fileName.equals("-")) {
       return TransactionParser.parseTransaction(System.in);
     }

@@ -29,6 +29,7 @@ import org.quorate.client.CallerClients;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.Codec;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.Submission;
 import org.quorate.client.TimingRecorder;
 import org.quorate.client.Transaction;
 import org.quorate.client.TransactionFunction;
@@ -144,7 +145,7 @@ class ClientEndToEndTest {
                       client,
                       client.createTransactionId(),
                       /* callTag= */ 0,
-                      concurrentRequest,
+                      new Submission.Request(concurrentRequest),
                       /* isFromFunction= */ false,
                       new TimingRecorder());
                 }

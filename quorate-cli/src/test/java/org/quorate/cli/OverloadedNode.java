@@ -79,7 +79,8 @@ final class OverloadedNode implements Closeable {
                       List::of,
                       true,
                       new Authority(invite)::isAuthentic,
-                      (kind, records) -> false));
+                      (kind, records) -> false,
+                      /* procedureLoader= */ null));
           stateMachine.start();
           endpoint.start(
               (sender, message) -> {

@@ -232,6 +232,26 @@ class RestoreTest {
   }
 
   @Test
+  void restoredNetworkRunsItsProcedures() throws Exception {
+    String full = writeInvite(oldInvite);
+    Path source =
+        Files.writeString(
+            directory.resolve("ping.json"), "{\"name\": \"ping\", \"result\": \"subject\"}");
+    runSuccessfully("procedure", "publish", full, source.toString());
+    Invite caller =
+        new CredentialIssuer(oldInvite)
+            .createMemberInvite("cleo", List.of(Permission.parse("call:p*")), null);
+    exportFile = directory.resolve("with-procedure.jsonl");
+    Files.writeString(exportFile, runSuccessfully("export", full).output());
+
+    Invite invite = startRestoredNode("new", oldInvite);
+    importExport(invite);
+
+    assertThat(runSuccessfully("call", writeInvite(convertInvite(caller, invite)), "ping").output())
+        .endsWith(": cleo\n");
+  }
+
+  @Test
   void importsOnlyOnceConvertedNodeInvitesHaveJoined() throws Exception {
     Invite replicated = clearSingleNode(oldInvite);
     Invite nodeInvite = new CredentialIssuer(replicated).createNodeInvite("laptop", null);

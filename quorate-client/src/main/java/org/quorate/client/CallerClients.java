@@ -21,7 +21,6 @@ import org.quorate.api.GenerationChangedException;
 import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
-import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.IdScope;
@@ -190,7 +189,7 @@ public final class CallerClients implements AutoCloseable {
       QuorateClient client,
       TransactionId id,
       int callTag,
-      @Nullable TransactionRequest request,
+      @Nullable Submission request,
       boolean isFromFunction,
       TimingRecorder timings) {
     return runBody(client, id, new RequestBody(request, isFromFunction, callTag, timings));
@@ -201,7 +200,7 @@ public final class CallerClients implements AutoCloseable {
       QuorateClient client,
       TransactionId id,
       int callTag,
-      TransactionRequest request,
+      Submission request,
       boolean isFromFunction,
       TimingRecorder timings) {
     RequestBody body = new RequestBody(request, isFromFunction, callTag, timings);

@@ -132,11 +132,11 @@ public interface ClientTransport {
     return 1 + ThreadLocalRandom.current().nextInt(RequestFingerprint.MAX_CALL_TAG);
   }
 
-  /** Starts {@link RecordClient#commit}. */
+  /** Starts {@link RecordClient#commit}, or the call of a procedure. */
   CompletableFuture<TransactionResult> startCommit(
       TransactionId id,
       int callTag,
-      TransactionRequest request,
+      Submission request,
       TimingRecorder timings,
       long timeoutMillis);
 

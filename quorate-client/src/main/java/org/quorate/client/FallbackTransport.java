@@ -117,7 +117,7 @@ final class FallbackTransport implements ClientTransport {
   public CompletableFuture<TransactionResult> startCommit(
       TransactionId id,
       int callTag,
-      TransactionRequest request,
+      Submission request,
       TimingRecorder timings,
       long timeoutMillis) {
     TransactionResult unknown = new TransactionResult.Unknown(id);

@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
-import com.google.common.math.LongMath;
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.Collection;
@@ -191,7 +189,7 @@ final class FunctionExecution implements Transaction {
       writes.put(key, write);
       return;
     }
-    Write combined = combineUpdates(key, previous, write);
+    Write combined = WritePreview.combineUpdates(previous, write, reader.canRead(key));
     if (combined != null && !reads.containsKey(key)) {
       writes.put(key, combined);
       return;
@@ -202,37 +200,6 @@ final class FunctionExecution implements Transaction {
     // A member may have the right to update the key, but not to put it.
     Write replacement = after == null ? new Write.Delete(0) : new Write.Put(after.toByteArray(), 0);
     writes.put(key, combined != null ? combined : replacement);
-  }
-
-  /** Returns one update with the effect and the guards of both, or null if there is none. */
-  private @Nullable Write combineUpdates(String key, Write first, Write second) {
-    if (first instanceof Write.Append head && second instanceof Write.Append tail) {
-      byte[] suffix = Bytes.concat(head.suffix(), tail.suffix());
-      return suffix.length <= Limits.MAX_VALUE_BYTES ? new Write.Append(suffix) : null;
-    }
-    if (!(first instanceof Write.Add head && second instanceof Write.Add tail)) {
-      return null;
-    }
-    try {
-      long min = Math.max(shiftBound(head.min(), Long.MIN_VALUE, tail.delta()), tail.min());
-      long max = Math.min(shiftBound(head.max(), Long.MAX_VALUE, tail.delta()), tail.max());
-      // With opposite signs, only the first sum may overflow. A bound needs the right to read.
-      if (head.delta() > 0 && tail.delta() < 0 && reader.canRead(key)) {
-        max = Math.min(max, Long.MAX_VALUE + tail.delta());
-      } else if (head.delta() < 0 && tail.delta() > 0 && reader.canRead(key)) {
-        min = Math.max(min, Long.MIN_VALUE + tail.delta());
-      }
-      return min <= max ? new Write.Add(Math.addExact(head.delta(), tail.delta()), min, max) : null;
-    } catch (ArithmeticException overflow) {
-      return null;
-    }
-  }
-
-  private static long shiftBound(long bound, long unbounded, long delta) {
-    // A bound that moves past the range of long on its own side excludes no number.
-    return bound == unbounded || LongMath.saturatedAdd(bound, delta) == unbounded
-        ? unbounded
-        : Math.addExact(bound, delta);
   }
 
   private @Nullable ByteString applyWrite(String key, Write write, @Nullable ByteString value) {

@@ -39,6 +39,16 @@ final class FunctionScope {
     return check;
   }
 
+  /** Checks that no function on this thread has read a key, which a procedure might change. */
+  static void checkProcedureCall(ClientTransport transport) {
+    for (FunctionScope scope = CURRENT.get(); scope != null; scope = scope.enclosingScope) {
+      checkState(
+          scope.readKeys.isEmpty()
+              || !scope.transport.getNetworkId().equals(transport.getNetworkId()),
+          "a transaction function that has read a key called a procedure, which would be applied again in each rerun; call it outside the function");
+    }
+  }
+
   /** Checks the keys of this scope's transaction against the functions that enclose it. */
   void checkKeys(Collection<String> keys) {
     enclosingCheck.accept(keys);

@@ -194,6 +194,27 @@ public interface RecordClient extends AutoCloseable {
   CompletableFuture<TransactionResult> commitAsync(TransactionId id, TransactionRequest request);
 
   /**
+   * Has a node run the published procedure {@code name} as one transaction. A member needs the
+   * right {@code call} on it, and none on its keys. A commit has the procedure's {@link
+   * TransactionResult.Committed#result}, also when it is repeated. A failed {@code require} is
+   * refused as {@code DECLINED}, with its {@link TransactionResult.Refused#requirement}.
+   *
+   * @param arguments a String, Long, Integer or Boolean for each parameter
+   * @throws IllegalArgumentException if the call breaks a limit of {@link ProcedureCall}, or {@code
+   *     id} is dated more than the retention period ahead
+   * @throws TransactionIdReusedException if {@code id} has committed another call or a request
+   * @throws IllegalStateException inside a transaction function that has read a key
+   */
+  TransactionResult callProcedure(TransactionId id, String name, Map<String, ?> arguments);
+
+  /** Like the other overload, under a new ID. After {@code Unknown}, retry with the result's ID. */
+  TransactionResult callProcedure(String name, Map<String, ?> arguments);
+
+  /** Starts {@link #callProcedure(TransactionId, String, Map)}. */
+  CompletableFuture<TransactionResult> callProcedureAsync(
+      TransactionId id, String name, Map<String, ?> arguments);
+
+  /**
    * Reads {@code keys} in one snapshot, which never shows part of a transaction and is strictly
    * serializable.
    *

@@ -64,7 +64,9 @@ public final class RemoteFunctions {
     if (execution != null
         && request != null
         && execution.isCoveredBy(request.getExpectedVersions().keySet())) {
-      RequestBody body = new RequestBody(request, /* isFromFunction= */ true, callTag, timings);
+      RequestBody body =
+          new RequestBody(
+              new Submission.Request(request), /* isFromFunction= */ true, callTag, timings);
       TransactionResult result = execution.commitRequest(body, client.getTimeoutMillis());
       if (result != null) {
         return new ExecutionResult(result, body.findStaleKey());
@@ -72,7 +74,12 @@ public final class RemoteFunctions {
     }
     releaseLocks(execution);
     return CallerClients.commitExecution(
-        client, id, callTag, request, /* isFromFunction= */ true, timings);
+        client,
+        id,
+        callTag,
+        request == null ? null : new Submission.Request(request),
+        /* isFromFunction= */ true,
+        timings);
   }
 
   /** Returns whether {@code client} holds locks between two requests of a function. */

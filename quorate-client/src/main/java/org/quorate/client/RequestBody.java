@@ -3,7 +3,6 @@ package org.quorate.client;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionIdReusedException;
-import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.transaction.CallEvent;
 import org.quorate.protocol.transaction.CallListener;
@@ -15,9 +14,12 @@ import org.quorate.protocol.transaction.RequestFingerprint;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 
-/** Commits one request, and checks that an earlier commit of its ID was the same request. */
+/**
+ * Commits one request or procedure call, and checks that an earlier commit of its ID was the same
+ * request.
+ */
 final class RequestBody implements TransactionBody, RemoteFunction, CallListener {
-  private final @Nullable TransactionRequest request;
+  private final @Nullable Submission request;
   private final boolean isFromFunction;
   private final int callTag;
   private final TimingRecorder timings;
@@ -33,10 +35,7 @@ final class RequestBody implements TransactionBody, RemoteFunction, CallListener
    * null {@code request} cancels its call.
    */
   RequestBody(
-      @Nullable TransactionRequest request,
-      boolean isFromFunction,
-      int callTag,
-      TimingRecorder timings) {
+      @Nullable Submission request, boolean isFromFunction, int callTag, TimingRecorder timings) {
     this.request = request;
     this.isFromFunction = isFromFunction;
     this.callTag = callTag;
@@ -55,7 +54,9 @@ final class RequestBody implements TransactionBody, RemoteFunction, CallListener
             .withCallTag(callTag)
             .withFixedRequest(!isFromFunction)
             .withPhaseObserver(timings)
-            .withRemoteFunction(this);
+            .withRemoteFunction(this)
+            .withProcedureCall(
+                request instanceof Submission.Procedure procedure ? procedure.call() : null);
     return new CallSpec(this, options, this);
   }
 
@@ -77,13 +78,15 @@ final class RequestBody implements TransactionBody, RemoteFunction, CallListener
     if (request == null || isResolution) {
       context.cancel();
     } else if (gate.tryPass()) {
-      context.commit(request);
+      request.submitTo(context);
     }
   }
 
   @Override
   public boolean hasRead(String key) {
-    return isFromFunction && request != null && request.getExpectedVersions().containsKey(key);
+    return isFromFunction
+        && request instanceof Submission.Request writes
+        && writes.request().getExpectedVersions().containsKey(key);
   }
 
   @Override
@@ -115,7 +118,9 @@ final class RequestBody implements TransactionBody, RemoteFunction, CallListener
     hasUnknownFingerprint = !RequestFingerprint.isKnown(fingerprint);
     isIdReused =
         (!isFromFunction || RequestFingerprint.isFixedRequest(fingerprint))
-            && (request == null || !RequestFingerprint.matchesRequest(fingerprint, request));
+            && (request == null
+                || !RequestFingerprint.matchesFingerprint(
+                    fingerprint, request.computeFingerprint()));
   }
 
   /**
@@ -129,8 +134,9 @@ final class RequestBody implements TransactionBody, RemoteFunction, CallListener
     if (hasUnknownFingerprint && request != null) {
       return new TransactionResult.Expired(result.id());
     }
-    return isOwnCommit && result.isCommitted()
-        ? new TransactionResult.Committed(result.id())
+    return isOwnCommit && result instanceof TransactionResult.Committed committed
+        ? new TransactionResult.Committed(
+            result.id(), /* byEarlierCall= */ false, committed.result())
         : result;
   }
 }

@@ -1,10 +1,9 @@
 package org.quorate.client;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Sets;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -14,6 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.Outcome;
+import org.quorate.api.ProcedureCall;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -95,14 +95,18 @@ final class TransactionCalls {
     };
   }
 
-  void checkRequest(TransactionRequest request) {
+  Submission checkRequest(TransactionRequest request) {
     transport.checkRecordAccess();
     Objects.requireNonNull(request, "request");
-    FunctionScope.captureCheck(transport).accept(listKeys(request));
+    Submission submission = new Submission.Request(request);
+    FunctionScope.captureCheck(transport).accept(submission.listKeys());
+    return submission;
   }
 
-  private static Set<String> listKeys(TransactionRequest request) {
-    return Sets.union(request.getWrites().keySet(), request.getExpectedVersions().keySet());
+  Submission checkCall(String name, Map<String, ?> arguments) {
+    transport.checkRecordAccess();
+    FunctionScope.checkProcedureCall(transport);
+    return new Submission.Procedure(ProcedureCall.createCall(name, arguments));
   }
 
   /** Returns the milliseconds that remain of a timeout that starts now. */
@@ -110,10 +114,14 @@ final class TransactionCalls {
     return new CallDeadline(timeoutMillis)::getRemainingMillis;
   }
 
-  TransactionResult runCommit(TransactionId id, TransactionRequest request) {
+  /** Creates an ID if {@code givenId} is null. */
+  TransactionResult runCommit(@Nullable TransactionId givenId, Submission request) {
     LongSupplier remainingMillis = startTimeout();
     TimingRecorder timings = new TimingRecorder();
-    storeId(id, timings, remainingMillis);
+    TransactionId id =
+        givenId != null
+            ? storeId(givenId, timings, remainingMillis)
+            : createIdSource(timings).apply(request.listKeys(), remainingMillis);
     return recordResult(
         () ->
             ClientConnection.waitForResult(
@@ -184,7 +192,7 @@ final class TransactionCalls {
   }
 
   CompletableFuture<TransactionResult> startCommit(
-      TransactionId id, TransactionRequest request, TimingRecorder timings, long remainingMillis) {
+      TransactionId id, Submission request, TimingRecorder timings, long remainingMillis) {
     WaitingFunctions functions = WaitingFunctions.INSTANCE;
     long startSequence = functions.drawSequence();
     boolean wasUnknown = unknownIds.removeId(id);
@@ -198,7 +206,7 @@ final class TransactionCalls {
             })
         .thenApply(
             result -> {
-              functions.recordResult(transport, startSequence, listKeys(request), result);
+              functions.recordResult(transport, startSequence, request.listKeys(), result);
               unknownIds.recordResult(result);
               return result;
             });

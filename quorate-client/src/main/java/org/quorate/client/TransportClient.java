@@ -202,14 +202,33 @@ public abstract class TransportClient implements RecordClient {
 
   @Override
   public final TransactionResult commit(TransactionId id, TransactionRequest request) {
-    calls.checkRequest(request);
-    return calls.runCommit(id, request);
+    return calls.runCommit(requireNonNull(id, "id"), calls.checkRequest(request));
   }
 
   @Override
   public final CompletableFuture<TransactionResult> commitAsync(
       TransactionId id, TransactionRequest request) {
-    calls.checkRequest(request);
+    return startCommit(id, calls.checkRequest(request));
+  }
+
+  @Override
+  public final TransactionResult callProcedure(
+      TransactionId id, String name, Map<String, ?> arguments) {
+    return calls.runCommit(requireNonNull(id, "id"), calls.checkCall(name, arguments));
+  }
+
+  @Override
+  public final TransactionResult callProcedure(String name, Map<String, ?> arguments) {
+    return calls.runCommit(/* givenId= */ null, calls.checkCall(name, arguments));
+  }
+
+  @Override
+  public final CompletableFuture<TransactionResult> callProcedureAsync(
+      TransactionId id, String name, Map<String, ?> arguments) {
+    return startCommit(requireNonNull(id, "id"), calls.checkCall(name, arguments));
+  }
+
+  private CompletableFuture<TransactionResult> startCommit(TransactionId id, Submission request) {
     return outbox == null && options.timingListener() == null
         ? asyncCalls.startCall(
             () -> calls.startCommit(id, request, new TimingRecorder(), getTimeoutMillis()))

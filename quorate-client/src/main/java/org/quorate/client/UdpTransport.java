@@ -193,7 +193,7 @@ final class UdpTransport implements ClientTransport {
   public CompletableFuture<TransactionResult> startCommit(
       TransactionId id,
       int callTag,
-      TransactionRequest request,
+      Submission request,
       TimingRecorder timings,
       long timeoutMillis) {
     return startCommit(
@@ -229,7 +229,9 @@ final class UdpTransport implements ClientTransport {
       TransactionRequest request,
       TimingRecorder timings,
       long timeoutMillis) {
-    RequestBody body = new RequestBody(request, /* isFromFunction= */ true, callTag, timings);
+    RequestBody body =
+        new RequestBody(
+            new Submission.Request(request), /* isFromFunction= */ true, callTag, timings);
     return startCommit(id, body, timeoutMillis)
         .thenApply(result -> body.findStaleKey() == null ? Optional.of(result) : Optional.empty());
   }

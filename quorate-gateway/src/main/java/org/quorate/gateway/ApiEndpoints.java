@@ -29,10 +29,12 @@ import org.quorate.client.CallDeadline;
 import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.RemoteFunctions;
+import org.quorate.client.Submission;
 import org.quorate.client.TimingRecorder;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.http.HttpError.Code;
+import org.quorate.gateway.json.CallParser;
 import org.quorate.gateway.json.ChangeForms;
 import org.quorate.gateway.json.JsonForms;
 import org.quorate.gateway.json.KeyListParser;
@@ -196,21 +198,25 @@ final class ApiEndpoints {
     if (exchange.getHeader("Origin") != null) {
       throw new HttpError(
           Code.FORBIDDEN,
-          "refused POST /v1/transactions with an Origin header, because a browser may send it twice;"
-              + " use POST /v1/ids, and then PUT /v1/transactions/ID");
+          "refused POST %1$s with an Origin header, because a browser may send it twice; use POST /v1/ids, and then PUT %1$s/ID"
+              .formatted(exchange.getPath()));
     }
     exchange.parseQuery(TIMEOUT);
-    TransactionRequest request = readTransaction(exchange);
+    Submission request = readSubmission(exchange);
     QuorateClient timedClient = applyTimeout(exchange, client);
     TimingRecorder timings = new TimingRecorder();
-    TransactionId id = timedClient.createTransactionId(request.getWrites().keySet());
+    TransactionId id = timedClient.createTransactionId(request.listWrittenKeys());
     commitRequest(exchange, timedClient, id, request, timings);
   }
 
   void commitWithGivenId(Exchange exchange, QuorateClient client) throws IOException {
     TransactionId id = parseId(exchange);
-    exchange.parseQuery(TIMEOUT, FUNCTION, DEADLINE, ALLOW_EMPTY, CALL_TAG, LOCK_HOLDER);
-    TransactionRequest request = readTransaction(exchange);
+    if (isProcedureCall(exchange)) {
+      exchange.parseQuery(TIMEOUT, DEADLINE, CALL_TAG);
+    } else {
+      exchange.parseQuery(TIMEOUT, FUNCTION, DEADLINE, ALLOW_EMPTY, CALL_TAG, LOCK_HOLDER);
+    }
+    Submission request = readSubmission(exchange);
     checkLockHolder(exchange);
     QuorateClient timedClient = applyTimeout(exchange, client);
     CallDeadline timeout = new CallDeadline(timedClient.getTimeout().toMillis());
@@ -236,7 +242,7 @@ final class ApiEndpoints {
   }
 
   private void resolveRequest(
-      Exchange exchange, QuorateClient client, TransactionId id, TransactionRequest request)
+      Exchange exchange, QuorateClient client, TransactionId id, Submission request)
       throws IOException {
     TimingRecorder timings = new TimingRecorder();
     TransactionResult result =
@@ -258,12 +264,13 @@ final class ApiEndpoints {
       Exchange exchange,
       QuorateClient client,
       TransactionId id,
-      TransactionRequest request,
+      Submission request,
       TimingRecorder timings)
       throws IOException {
     CallerClients.ExecutionResult execution =
-        exchange.getFlag(FUNCTION)
-            ? functions.commitExecution(client, id, parseCallTag(exchange), request, timings)
+        exchange.getFlag(FUNCTION) && request instanceof Submission.Request writes
+            ? functions.commitExecution(
+                client, id, parseCallTag(exchange), writes.request(), timings)
             : CallerClients.commitExecution(
                 client, id, parseCallTag(exchange), request, /* isFromFunction= */ false, timings);
     exchange.setHeader("Server-Timing", TimingForms.formatHeader(timings.getTimings(id)));
@@ -367,6 +374,17 @@ final class ApiEndpoints {
           "Content-Type must be application/json, got " + (type == null ? "none" : type));
     }
     return exchange.readBody(maxBytes);
+  }
+
+  private static boolean isProcedureCall(Exchange exchange) {
+    return exchange.getPath().startsWith("/v1/calls");
+  }
+
+  private static Submission readSubmission(Exchange exchange) throws IOException {
+    return isProcedureCall(exchange)
+        ? new Submission.Procedure(
+            CallParser.parseCall(readJsonBody(exchange, CallParser.MAX_INPUT_BYTES)))
+        : new Submission.Request(readTransaction(exchange));
   }
 
   private static TransactionRequest readTransaction(Exchange exchange) throws IOException {

@@ -92,6 +92,8 @@ public final class Gateway implements AutoCloseable {
     addApiRoute("POST", "/v1/ids", api::createId);
     addApiRoute("POST", "/v1/transactions", api::commitWithNewId);
     addApiRoute("PUT", "/v1/transactions/{id}", api::commitWithGivenId);
+    addApiRoute("POST", "/v1/calls", api::commitWithNewId);
+    addApiRoute("PUT", "/v1/calls/{id}", api::commitWithGivenId);
     addApiRoute("GET", "/v1/transactions/{id}", api::peekOutcome);
     addApiRoute("POST", "/v1/transactions/{id}/resolve", api::resolveOutcome);
     addApiRoute("GET", "/v1/locate", api::locateKey);

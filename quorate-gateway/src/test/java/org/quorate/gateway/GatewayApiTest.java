@@ -19,10 +19,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.client.QuorateClient;
 import org.quorate.gateway.TestGateway.Reply;
 import org.quorate.gateway.http.WebServer;
 import org.quorate.gateway.metrics.NodeMetricsServer;
 import org.quorate.node.QuorateNode;
+import org.quorate.procedure.ProcedureRegistry;
 
 /** The API against a real node. {@link TestGateway} checks each response against its schema. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -59,6 +61,36 @@ class GatewayApiTest {
     assertThat(snapshot.getField("/records/1/value_base64")).isEqualTo("/w==");
     assertThat(snapshot.parseJson().findValuesAsText("value"))
         .containsExactly("text", "null", "5", "x");
+  }
+
+  @Test
+  void callsProcedure() throws Exception {
+    try (QuorateClient operator = QuorateClient.connect(node.getInvite())) {
+      new ProcedureRegistry(operator)
+          .publishProcedure(
+              """
+              {"name": "twice", "parameters": {"n": {"type": "integer", "min": 0, "max": 9}},
+               "require": [{"name": "positive", "condition": "n > 0"}], "result": "2 * n"}
+              """);
+    }
+    String target = "/v1/calls/" + gateway.sendRequest("POST", "/v1/ids", "").getField("/id");
+
+    Reply committed = sendCall("PUT", target, "{'n': 2}");
+    Reply declined = sendCall("POST", "/v1/calls", "{'n': '0'}");
+
+    assertThat(committed.getField("/result")).isEqualTo("4");
+    assertThat(sendCall("PUT", target, "{'n': 3}").getField("/error")).isEqualTo("id_reused");
+    assertThat(declined.status()).isEqualTo(422);
+    assertThat(declined.getField("/requirement")).isEqualTo("positive");
+    assertThat(sendCall("POST", "/v1/calls", "{}").getField("/kind")).isEqualTo("invalid_argument");
+    assertThat(sendCall("POST", "/v1/calls", "{'n': 1.5}").status()).isEqualTo(400);
+    assertThat(sendCall("PUT", target + "?function=true", "{}").status()).isEqualTo(400);
+  }
+
+  private static Reply sendCall(String method, String target, String arguments) throws Exception {
+    String body = "{'procedure': 'twice', 'arguments': " + arguments + "}";
+    return gateway.sendRequest(
+        method, target, body.replace('\'', '"'), "Content-Type", "application/json");
   }
 
   @Test

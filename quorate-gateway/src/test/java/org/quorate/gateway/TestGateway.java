@@ -145,7 +145,7 @@ final class TestGateway implements AutoCloseable {
   }
 
   private void checkResponse(HttpResponse<String> response) throws IOException {
-    String path = response.uri().getPath().replaceFirst("(?<=/transactions/)[^/]+", "{id}");
+    String path = response.uri().getPath().replaceFirst("(?<=/transactions/|/calls/)[^/]+", "{id}");
     String method = response.request().method().toLowerCase(Locale.ROOT);
     JsonNode declared =
         response.statusCode() == 404 || response.statusCode() == 405

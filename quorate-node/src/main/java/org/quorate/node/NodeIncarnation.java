@@ -103,7 +103,8 @@ final class NodeIncarnation {
             new BootstrapAddresses(invite.getBootstrapAddresses()),
             store.isAuthentic(),
             new Authority(invite)::isAuthentic,
-            archive);
+            archive,
+            BackgroundCompiler.findLoader(runtime.getLoop()));
     Environment environment =
         new Environment(runtime.getLoop(), endpoint, new SecureRandom(), runtime.getCounters());
     long location = StoreLocation.computeHash(config.dataDirectory);

@@ -1,9 +1,11 @@
 package org.quorate.node;
 
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.quorate.node.restore.RecordArchive;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.procedure.ProcedureLoader;
 import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Revocation;
@@ -16,6 +18,7 @@ import org.quorate.protocol.wire.Revocation;
  * @param zone the name of the zone, unless the credential has one; empty for none
  * @param storeAuthentic false if the store was copied or restored (R7)
  * @param revocationVerifier checks the signature of a revocation
+ * @param procedureLoader null if the node has no evaluator, and so runs no procedure
  */
 public record NodeSettings(
     Peer self,
@@ -26,4 +29,5 @@ public record NodeSettings(
     BootstrapPeers bootstrapPeers,
     boolean storeAuthentic,
     Predicate<Revocation> revocationVerifier,
-    RecordArchive archive) {}
+    RecordArchive archive,
+    @Nullable ProcedureLoader procedureLoader) {}

@@ -197,7 +197,11 @@ public final class NodeStateMachine implements MessageHandler {
     dispatcher.addHandlers(
         ImmutableMap.of(
             Message.BodyCase.DELEGATION_REQUEST,
-            new DelegationService(delegateContext, settings.idScope(), dht::recordDelegation)
+            new DelegationService(
+                    delegateContext,
+                    settings.idScope(),
+                    settings.procedureLoader(),
+                    dht::recordDelegation)
                 ::handleRequest,
             Message.BodyCase.IMPORT_REQUEST,
             new ImportService(ownerContext, settings.idScope())::handleRequest));

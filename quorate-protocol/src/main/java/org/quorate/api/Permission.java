@@ -22,6 +22,17 @@ public record Permission(Set<Right> rights, String keys) {
   public Permission {
     checkArgument(!rights.isEmpty(), "permission on \"%s\" has no rights", keys);
     Limits.checkKey(keys);
+    if (rights.contains(Right.CALL)) {
+      checkArgument(
+          rights.size() == 1,
+          "the right call needs a permission of its own, got %s on \"%s\"",
+          rights,
+          keys);
+      if (!keys.equals("*")) {
+        ProcedureCall.checkName(
+            "procedure", keys.endsWith("*") ? keys.substring(0, keys.length() - 1) : keys);
+      }
+    }
     rights = Sets.immutableEnumSet(rights);
   }
 
@@ -48,9 +59,12 @@ public record Permission(Set<Right> rights, String keys) {
     return new Permission(rights, text.substring(colonIndex + 1));
   }
 
-  /** Returns whether {@code key} is among {@link #keys}. */
+  /** Returns whether {@code key} is among {@link #keys}. That of a procedure never is. */
   public boolean coversKey(String key) {
-    return keys.endsWith("*") ? key.regionMatches(0, keys, 0, keys.length() - 1) : key.equals(keys);
+    return !key.startsWith(ProcedureCall.KEY_PREFIX)
+        && (keys.endsWith("*")
+            ? key.regionMatches(0, keys, 0, keys.length() - 1)
+            : key.equals(keys));
   }
 
   /** Returns the form that {@link #parse} reads. */

@@ -1,6 +1,6 @@
 package org.quorate.api;
 
-/** The condition on one record that caused a refusal. */
+/** The condition on one record, or on one part of a procedure call, that caused a refusal. */
 public enum RefusalKind {
   /** An {@code add} would have left a number below its minimum. */
   BELOW_MINIMUM(RefusalReason.GUARD),
@@ -32,7 +32,15 @@ public enum RefusalKind {
   /** A record under {@link Right#OWN} has an unexpired value that does not name the member. */
   OWNED_BY_OTHER(RefusalReason.FORBIDDEN),
   /** A new value under {@link Right#OWN} does not name the member in its first line. */
-  INVALID_OWNER_LINE(RefusalReason.FORBIDDEN);
+  INVALID_OWNER_LINE(RefusalReason.FORBIDDEN),
+  /** The call of the procedure that the key names lacks {@link Right#CALL}. */
+  CALL_FORBIDDEN(RefusalReason.FORBIDDEN),
+  /** The procedure that the key names is not published. */
+  UNKNOWN_PROCEDURE(RefusalReason.DECLINED),
+  /** The argument that the key names is missing, unknown, or outside its parameter's limits. */
+  INVALID_ARGUMENT(RefusalReason.DECLINED),
+  /** The field of the procedure that the key names has no valid value, as after an overflow. */
+  FAILED_EXPRESSION(RefusalReason.DECLINED);
 
   private final RefusalReason reason;
 

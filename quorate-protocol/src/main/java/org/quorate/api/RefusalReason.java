@@ -10,7 +10,7 @@ public enum RefusalReason {
   GUARD,
   /** The transaction ID was already aborted or refused, or is bound to another client. */
   ABORTED,
-  /** The transaction function declined to commit. */
+  /** The transaction function or the procedure declined to commit. */
   DECLINED,
   /** The member's credential does not allow the transaction. */
   FORBIDDEN

@@ -16,7 +16,9 @@ public enum Right {
   /** Raising numbers by at most what the same transaction debits under the same permission. */
   CREDIT,
   /** Put and delete of a record that is absent, expired or the member's. See {@link OwnedValue}. */
-  OWN;
+  OWN,
+  /** Calling procedures. Its permission has their names in place of keys, and no other right. */
+  CALL;
 
   /**
    * Parses the result of {@link #toString}.

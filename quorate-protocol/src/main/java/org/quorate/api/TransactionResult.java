@@ -17,8 +17,15 @@ public sealed interface TransactionResult {
    *
    * @param byEarlierCall whether another call with this ID committed it. If so, nothing that this
    *     call's function computed was written. If not, its last execution is the stored one.
+   * @param result what a procedure has returned, a String, Long or Boolean; otherwise null
    */
-  record Committed(TransactionId id, boolean byEarlierCall) implements TransactionResult {
+  record Committed(TransactionId id, boolean byEarlierCall, @Nullable Object result)
+      implements TransactionResult {
+    /** Creates a commit without a procedure's result. */
+    public Committed(TransactionId id, boolean byEarlierCall) {
+      this(id, byEarlierCall, /* result= */ null);
+    }
+
     /** Creates the result of the call that committed. */
     public Committed(TransactionId id) {
       this(id, /* byEarlierCall= */ false);
@@ -30,15 +37,28 @@ public sealed interface TransactionResult {
    *
    * @param detail an explanation for people; for {@code DECLINED}, the function's own text
    * @param kind the condition that failed on {@code key}, or null if no single record is the cause
-   * @param key null exactly if {@code kind} is
+   * @param key null exactly if {@code kind} is. In place of a key that the caller may not read, a
+   *     procedure gives its field, such as {@code writes[1]}.
+   * @param requirement the name of the procedure's {@code require} that has failed, or null
    */
   record Refused(
       TransactionId id,
       RefusalReason reason,
       String detail,
       @Nullable RefusalKind kind,
-      @Nullable String key)
+      @Nullable String key,
+      @Nullable String requirement)
       implements TransactionResult {
+    /** Creates a refusal that no requirement has caused. */
+    public Refused(
+        TransactionId id,
+        RefusalReason reason,
+        String detail,
+        @Nullable RefusalKind kind,
+        @Nullable String key) {
+      this(id, reason, detail, kind, key, /* requirement= */ null);
+    }
+
     /** Creates a refusal that no single record has caused. */
     public Refused(TransactionId id, RefusalReason reason, String detail) {
       this(id, reason, detail, null, null);

@@ -282,12 +282,14 @@ public final class Records {
 
   /** Returns {@code receipt} without the fields that would confirm guesses of its request. */
   public static Receipt redactReceipt(Receipt receipt) {
-    return receipt.getAborted()
+    return receipt.getAborted() && receipt.getRequirement().isEmpty()
         ? receipt
         : receipt.toBuilder()
             .clearRequestFingerprint()
             .clearFirstWritePosition()
             .clearWritePrefixes()
+            .clearResult()
+            .clearRequirement()
             .build();
   }
 

@@ -76,11 +76,17 @@ public final class JsonForms {
             json.writeStringField("kind", refused.kind() == null ? null : getName(refused.kind()));
             json.writeStringField("key", refused.key());
             json.writeBooleanField("retryable", refused.isRetryable());
+            if (refused.requirement() != null) {
+              json.writeStringField("requirement", refused.requirement());
+            }
           } else {
             json.writeNullField("reason");
           }
           if (result instanceof TransactionResult.Committed committed) {
             json.writeBooleanField("by_earlier_call", committed.byEarlierCall());
+            if (committed.result() != null) {
+              json.writeObjectField("result", committed.result());
+            }
           }
           if (timings != null) {
             TimingForms.writeTimings(json, timings);

@@ -87,6 +87,16 @@ final class JsonTokens {
     }
   }
 
+  /** Returns the text of a string, an integer or a boolean. */
+  String readScalar() throws IOException {
+    if (parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      return Long.toString(readInteger());
+    }
+    return parser.currentToken().isBoolean()
+        ? parser.getText()
+        : readString("a string, an integer or a boolean");
+  }
+
   boolean isNull() {
     return parser.hasToken(JsonToken.VALUE_NULL);
   }

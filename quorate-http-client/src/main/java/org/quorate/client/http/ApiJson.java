@@ -28,6 +28,7 @@ import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.NodeAddress;
 import org.quorate.api.Outcome;
+import org.quorate.api.ProcedureCall;
 import org.quorate.api.RecordPage;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
@@ -51,6 +52,10 @@ final class ApiJson {
         cursor == null
             ? ImmutableMap.of("prefix", prefix)
             : ImmutableMap.of("prefix", prefix, "cursor", cursor.text()));
+  }
+
+  static byte[] encodeCall(ProcedureCall call) {
+    return encodeObject(ImmutableMap.of("procedure", call.name(), "arguments", call.arguments()));
   }
 
   static byte[] encodeRequest(TransactionRequest request) {
@@ -134,7 +139,9 @@ final class ApiJson {
   /** Returns a final result, and throws for an unknown one, so that the request is repeated. */
   static TransactionResult decodeResult(JsonObject result, TransactionId id) throws IOException {
     return switch (result.getString("outcome")) {
-      case "committed" -> new TransactionResult.Committed(id, result.getBoolean("by_earlier_call"));
+      case "committed" ->
+          new TransactionResult.Committed(
+              id, result.getBoolean("by_earlier_call"), result.findScalar("result"));
       case "refused" -> decodeRefusal(result, id);
       case "expired" -> new TransactionResult.Expired(id);
       default -> throw new IOException("the outcome is unknown");
@@ -190,7 +197,8 @@ final class ApiJson {
         refusal.findConstant("reason", RefusalReason.values()).orElse(closestReason),
         refusal.getString("detail"),
         kind,
-        kind == null ? null : refusal.getString("key"));
+        kind == null ? null : refusal.getString("key"),
+        refusal.findString("requirement"));
   }
 
   private static void checkTextKey(String key) {

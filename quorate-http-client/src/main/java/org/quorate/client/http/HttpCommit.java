@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
-import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.CallDeadline;
 import org.quorate.client.RepeatedCalls;
+import org.quorate.client.Submission;
 import org.quorate.client.TimingRecorder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,20 +79,14 @@ final class HttpCommit {
 
   /** Returns the result, or null if {@code request} is a function's and has a stale read. */
   @Nullable TransactionResult sendRequest(
-      TransactionRequest request, boolean isFromFunction, long timeoutMillis) {
+      Submission submission, boolean isFromFunction, long timeoutMillis) {
     timings.startGatewayCommit();
     CallDeadline deadline = new CallDeadline(timeoutMillis);
-    String target =
-        "transactions/"
-            + id
-            + "?call_tag="
-            + callTag
-            + (isFromFunction ? "&function=true" : "&allow_empty=true");
     GatewayCall<Answer> call =
         new GatewayCall<>(
             gateways,
             affinity,
-            new GatewayRequest("PUT", target, ApiJson.encodeRequest(request)),
+            createRequest(submission, isFromFunction),
             answer ->
                 isFromFunction && answer.findString("stale_key") != null
                     ? new Answer(null, answer.isTrue("can_rerun"))
@@ -124,9 +118,25 @@ final class HttpCommit {
       }
     }
     if (result instanceof TransactionResult.Committed committed) {
-      watches.observeCommit(committed.byEarlierCall() ? null : request);
+      watches.observeCommit(
+          !committed.byEarlierCall() && submission instanceof Submission.Request writes
+              ? writes.request()
+              : null);
     }
     return result;
+  }
+
+  private GatewayRequest createRequest(Submission submission, boolean isFromFunction) {
+    String target = id + "?call_tag=" + callTag;
+    return submission instanceof Submission.Request writes
+        ? new GatewayRequest(
+            "PUT",
+            "transactions/" + target + (isFromFunction ? "&function=true" : "&allow_empty=true"),
+            ApiJson.encodeRequest(writes.request()))
+        : new GatewayRequest(
+            "PUT",
+            "calls/" + target,
+            ApiJson.encodeCall(((Submission.Procedure) submission).call()));
   }
 
   /**

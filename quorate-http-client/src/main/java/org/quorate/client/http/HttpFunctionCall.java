@@ -21,6 +21,7 @@ import org.quorate.api.VersionedValue;
 import org.quorate.client.CallDeadline;
 import org.quorate.client.ClientTransport;
 import org.quorate.client.RepeatedCalls;
+import org.quorate.client.Submission;
 import org.quorate.client.UnavailableException;
 
 /**
@@ -181,7 +182,11 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
   }
 
   private void commitRequest(TransactionRequest request) {
-    result = commit.sendRequest(request, /* isFromFunction= */ true, deadline.getRemainingMillis());
+    result =
+        commit.sendRequest(
+            new Submission.Request(request),
+            /* isFromFunction= */ true,
+            deadline.getRemainingMillis());
     if (result == null) {
       recordConflict();
     }

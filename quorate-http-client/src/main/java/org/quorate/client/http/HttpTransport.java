@@ -28,6 +28,7 @@ import org.quorate.api.VersionedValue;
 import org.quorate.client.CallDeadline;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.ClientTransport;
+import org.quorate.client.Submission;
 import org.quorate.client.TimingRecorder;
 import org.quorate.protocol.PageRequest;
 
@@ -144,7 +145,7 @@ final class HttpTransport implements ClientTransport {
   public CompletableFuture<TransactionResult> startCommit(
       TransactionId id,
       int callTag,
-      TransactionRequest request,
+      Submission request,
       TimingRecorder timings,
       long timeoutMillis) {
     HttpCommit commit = createCommit(id, callTag, timings);
@@ -175,7 +176,8 @@ final class HttpTransport implements ClientTransport {
     return runInBackground(
         () ->
             Optional.ofNullable(
-                commit.sendRequest(request, /* isFromFunction= */ true, timeoutMillis)));
+                commit.sendRequest(
+                    new Submission.Request(request), /* isFromFunction= */ true, timeoutMillis)));
   }
 
   private HttpCommit createCommit(TransactionId id, int callTag, TimingRecorder timings) {

@@ -38,6 +38,15 @@ final class JsonObject {
     return fields.get(name) instanceof String text ? text : null;
   }
 
+  /** Returns a String, Long or Boolean, or null. */
+  @Nullable Object findScalar(String name) {
+    Object value = fields.get(name);
+    if (value instanceof Number number) {
+      return number.longValue();
+    }
+    return value instanceof String || value instanceof Boolean ? value : null;
+  }
+
   String getString(String name) throws IOException {
     return getField(name, String.class);
   }

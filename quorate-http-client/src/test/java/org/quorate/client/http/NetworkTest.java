@@ -12,6 +12,7 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.CallerClients;
+import org.quorate.client.Submission;
 import org.quorate.client.TimingRecorder;
 
 /** Gives each test a new network. */
@@ -45,7 +46,7 @@ abstract class NetworkTest {
             network.operator,
             network.operator.createTransactionId(),
             /* callTag= */ 0,
-            request,
+            new Submission.Request(request),
             /* isFromFunction= */ false,
             new TimingRecorder());
     assertThat(execution.result().isCommitted()).isTrue();

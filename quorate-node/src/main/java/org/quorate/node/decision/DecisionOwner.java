@@ -424,11 +424,7 @@ public final class DecisionOwner {
               && (!write.getIrrevocable() || Ballots.isRecovery(request.getBallot())),
           "proposal has an invalid write");
       if (Keys.isReceiptKey(write.getKey())) {
-        checkArgument(
-            (write.getKey().equals(receiptKey)
-                    || Keys.isMemberId(Keys.getTransactionId(write.getKey())))
-                && replace.getExpectedVersion() == 0,
-            "invalid change of a receipt");
+        checkArgument(replace.getExpectedVersion() == 0, "invalid change of a receipt");
         Records.parseReceipt(replace.getValue());
       }
     }

@@ -1,6 +1,7 @@
 package org.quorate.node.decision;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
@@ -20,12 +21,16 @@ import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.procedure.ProcedureLoader;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.DurationHistogram;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.DelegatedCall;
+import org.quorate.protocol.transaction.DelegatedProcedure;
 import org.quorate.protocol.transaction.DelegatedStep;
+import org.quorate.protocol.transaction.DelegatedSteps;
 import org.quorate.protocol.transaction.DelegationCodec;
+import org.quorate.protocol.transaction.ProcedureCache;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.DelegationReply.State;
 import org.quorate.protocol.wire.DelegationRequest;
@@ -65,6 +70,10 @@ public final class DelegationService {
   private final DurationHistogram durations;
   private final CoalescedTask onCall;
   private final Coordinator coordinator;
+
+  /** Null if this node has no evaluator. */
+  private final @Nullable ProcedureCache procedures;
+
   private final MemberQuota<SessionId> quota;
   private final Map<SessionId, Session> runningSessions = new HashMap<>();
   private final Map<SessionId, Session> idleSessions = new BoundedMap<>(MAX_IDLE_SESSION_COUNT);
@@ -72,13 +81,15 @@ public final class DelegationService {
   private int totalSubmittedBytes;
 
   /** Creates a service that runs {@code onCall} at most once a second while it starts calls. */
-  public DelegationService(OwnerContext context, IdScope idScope, Runnable onCall) {
+  public DelegationService(
+      OwnerContext context, IdScope idScope, @Nullable ProcedureLoader loader, Runnable onCall) {
     this.onCall =
         new CoalescedTask(
             context.peer().environment().scheduler(), CALL_REPORT_DELAY_MILLIS, onCall);
     this.context = context;
     durations = context.peer().environment().counters().getHistogram("delegation");
     coordinator = new Coordinator(context.peer(), idScope);
+    procedures = loader == null ? null : new ProcedureCache(context.peer(), loader);
     quota =
         new MemberQuota<>(
             context.peer(),
@@ -91,6 +102,12 @@ public final class DelegationService {
   public void handleRequest(Peer sender, Message message) {
     DelegationRequest request = message.getDelegationRequest();
     checkArgument(request.getKind() != Kind.UNRECOGNIZED, "unknown kind of delegation step");
+    if (request.hasProcedure() && procedures == null) {
+      if (request.getKind() != Kind.OPEN) {
+        sendUnknown(sender, request);
+      }
+      return;
+    }
     SessionId id = new SessionId(request.getTransactionId(), request.getDelegationId());
     Session session = runningSessions.getOrDefault(id, idleSessions.get(id));
     boolean opensSession =
@@ -160,7 +177,7 @@ public final class DelegationService {
     private DelegationReply reply = DelegationReply.getDefaultInstance();
 
     /** Null while the session is idle. */
-    private @Nullable DelegatedCall call;
+    private @Nullable DelegatedSteps call;
 
     private long stepStartMillis;
     private int requestBytes;
@@ -223,6 +240,9 @@ public final class DelegationService {
 
     private void startStep(DelegationRequest request) {
       DelegatedStep step = new DelegatedStep(member.principal(), request);
+      checkArgument(
+          call == null || call.matchesStep(step),
+          "the step belongs to another call than its session");
       requestBytes = request.getSerializedSize();
       if (!admitValueBytes(0)) {
         context.peer().countEvent("delegations_deferred");
@@ -248,7 +268,11 @@ public final class DelegationService {
       }
       idleSessions.remove(id);
       runningSessions.put(id, this);
-      call = new DelegatedCall(context.peer(), coordinator, step, this);
+      call =
+          step.getProcedureCall() == null
+              ? new DelegatedCall(context.peer(), coordinator, step, this)
+              : new DelegatedProcedure(
+                  context.peer(), coordinator, requireNonNull(procedures), step, this);
       call.start();
       onCall.scheduleIf(context.peer().isWideArea());
     }

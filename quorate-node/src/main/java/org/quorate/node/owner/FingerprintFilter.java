@@ -76,7 +76,8 @@ public final class FingerprintFilter extends ForwardingNetwork {
 
   private boolean mustHideFingerprint(Peer member, ByteString transactionId, Decision decision) {
     return decision.getReceipt().getRequestFingerprint() != 0
-        && !decision.getReceipt().getAborted()
+        && (!decision.getReceipt().getAborted()
+            || !decision.getReceipt().getRequirement().isEmpty())
         && !TransactionIdTag.matchesAny(
             idScope.createTags(member.principal()),
             TransactionId.fromByteArray(transactionId.toByteArray()).uuid());

@@ -20,11 +20,28 @@ public final class AbortedReceipts {
 
   private AbortedReceipts() {}
 
-  /** Returns the receipt that makes {@code refusal} final. */
-  static Receipt.Builder createReceipt(@Nullable TransactionResult refusal) {
+  /** Returns the receipt that makes {@code refusal} of the call with {@code fingerprint} final. */
+  static Receipt.Builder createReceipt(@Nullable TransactionResult refusal, long fingerprint) {
+    if (refusal instanceof TransactionResult.Refused refused && refused.requirement() != null) {
+      return Receipt.newBuilder()
+          .setAborted(true)
+          .setRequestFingerprint(fingerprint)
+          .setRequirement(refused.requirement());
+    }
     return refusal instanceof TransactionResult.Expired
         ? EXPIRED.toBuilder()
         : Receipt.newBuilder().setAborted(true);
+  }
+
+  /** Returns the refusal of a procedure call whose {@code requirement} is false. */
+  public static TransactionResult.Refused createDecline(TransactionId id, String requirement) {
+    return new TransactionResult.Refused(
+        id,
+        RefusalReason.DECLINED,
+        "the requirement \"" + requirement + "\" is not met",
+        /* kind= */ null,
+        /* key= */ null,
+        requirement);
   }
 
   /** Returns whether an aborted receipt with {@code fingerprint} stands for an expired ID. */

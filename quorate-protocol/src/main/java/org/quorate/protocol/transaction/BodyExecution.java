@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.Principal;
+import org.quorate.api.ProcedureCall;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
@@ -148,6 +149,23 @@ final class BodyExecution implements TransactionContext {
     retryPlan.recordRequest();
     if (!refuseIfForbidden(MemberRights.findViolation(principal, request))) {
       commit.start();
+    }
+  }
+
+  @Override
+  public void callProcedure() {
+    ProcedureCall procedureCall = requireNonNull(call.getOptions().procedureCall());
+    if (acceptsRequests()
+        && !refuseIfForbidden(MemberRights.findForbiddenCall(principal, procedureCall))) {
+      boolean locksEarly = retryPlan.getReadMode() != ReadMode.OPTIMISTIC;
+      call.runAdmittedStep(
+          CallState.DELEGATING,
+          ImmutableSet.of(delegation.getReceiptKey()),
+          () ->
+              delegation.callProcedure(
+                  locksEarly,
+                  attempts.getAdmission(),
+                  result -> call.handleDelegated(result, ImmutableSet.of())));
     }
   }
 

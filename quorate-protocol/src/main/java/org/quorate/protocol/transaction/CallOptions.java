@@ -1,5 +1,8 @@
 package org.quorate.protocol.transaction;
 
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.ProcedureCall;
+
 /**
  * How one call runs its {@link TransactionBody}.
  *
@@ -10,6 +13,7 @@ package org.quorate.protocol.transaction;
  * @param phaseObserver learns what the call waits for
  * @param remoteFunction the function for which the body stands, or {@link RemoteFunction#NONE}
  * @param delegator the member for whom this node commits, or {@link Delegator#NONE}
+ * @param procedureCall what {@link TransactionContext#callProcedure} calls, or null
  */
 public record CallOptions(
     int callTag,
@@ -17,7 +21,8 @@ public record CallOptions(
     boolean isStagedCommitEnabled,
     PhaseObserver phaseObserver,
     RemoteFunction remoteFunction,
-    Delegator delegator) {
+    Delegator delegator,
+    @Nullable ProcedureCall procedureCall) {
   /** The options of a local function that one coordinator runs for itself. */
   public static final CallOptions DEFAULT =
       new CallOptions(
@@ -26,42 +31,91 @@ public record CallOptions(
           /* isStagedCommitEnabled= */ true,
           PhaseObserver.NONE,
           RemoteFunction.NONE,
-          Delegator.NONE);
+          Delegator.NONE,
+          /* procedureCall= */ null);
 
   /** Returns a copy with {@code tag} as its call tag. */
   public CallOptions withCallTag(int tag) {
     return new CallOptions(
-        tag, hasFixedRequest, isStagedCommitEnabled, phaseObserver, remoteFunction, delegator);
+        tag,
+        hasFixedRequest,
+        isStagedCommitEnabled,
+        phaseObserver,
+        remoteFunction,
+        delegator,
+        procedureCall);
   }
 
   /** Returns a copy whose request is fixed if {@code isFixed}. */
   public CallOptions withFixedRequest(boolean isFixed) {
     return new CallOptions(
-        callTag, isFixed, isStagedCommitEnabled, phaseObserver, remoteFunction, delegator);
+        callTag,
+        isFixed,
+        isStagedCommitEnabled,
+        phaseObserver,
+        remoteFunction,
+        delegator,
+        procedureCall);
   }
 
   /** Returns a copy that permits staged commits only if {@code isEnabled}. */
   public CallOptions withStagedCommit(boolean isEnabled) {
     return new CallOptions(
-        callTag, hasFixedRequest, isEnabled, phaseObserver, remoteFunction, delegator);
+        callTag,
+        hasFixedRequest,
+        isEnabled,
+        phaseObserver,
+        remoteFunction,
+        delegator,
+        procedureCall);
   }
 
   /** Returns a copy that reports its phases to {@code observer}. */
   public CallOptions withPhaseObserver(PhaseObserver observer) {
     return new CallOptions(
-        callTag, hasFixedRequest, isStagedCommitEnabled, observer, remoteFunction, delegator);
+        callTag,
+        hasFixedRequest,
+        isStagedCommitEnabled,
+        observer,
+        remoteFunction,
+        delegator,
+        procedureCall);
   }
 
   /** Returns a copy for a body that stands for {@code function}. */
   public CallOptions withRemoteFunction(RemoteFunction function) {
     return new CallOptions(
-        callTag, hasFixedRequest, isStagedCommitEnabled, phaseObserver, function, delegator);
+        callTag,
+        hasFixedRequest,
+        isStagedCommitEnabled,
+        phaseObserver,
+        function,
+        delegator,
+        procedureCall);
   }
 
   /** Returns a copy for a delegate that commits for {@code member}. */
   public CallOptions withDelegator(Delegator member) {
     return new CallOptions(
-        callTag, hasFixedRequest, isStagedCommitEnabled, phaseObserver, remoteFunction, member);
+        callTag,
+        hasFixedRequest,
+        isStagedCommitEnabled,
+        phaseObserver,
+        remoteFunction,
+        member,
+        procedureCall);
+  }
+
+  /** Returns a copy for {@code call}. */
+  public CallOptions withProcedureCall(@Nullable ProcedureCall call) {
+    return new CallOptions(
+        callTag,
+        hasFixedRequest,
+        isStagedCommitEnabled,
+        phaseObserver,
+        remoteFunction,
+        delegator,
+        call);
   }
 
   /** Returns whether the call's attempts, and those of its delegate, may be staged commits. */

@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -42,6 +41,7 @@ import org.quorate.protocol.transaction.read.OrderedRead;
 import org.quorate.protocol.transaction.read.PageSources;
 import org.quorate.protocol.transaction.read.PartitionRead;
 import org.quorate.protocol.transaction.watch.WatchRegistry;
+import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 
 /**
@@ -347,15 +347,16 @@ public final class Coordinator {
           watched.observeResult(result);
           callback.accept(result);
         };
-    BiConsumer<Boolean, Long> onReceipt =
-        (isAborted, fingerprint) -> {
-          if (isAborted) {
+    Consumer<Receipt> onReceipt =
+        receipt -> {
+          long fingerprint = receipt.getRequestFingerprint();
+          if (receipt.getAborted()) {
             onResult.accept(
                 origins.expireUnverifiedAbort(
                     id, AbortedReceipts.createResult(id, fingerprint, /* refusal= */ null)));
           } else {
             listener.handleEvent(new CallEvent.EarlierCommit(fingerprint));
-            onResult.accept(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
+            onResult.accept(DelegationCodec.decodeCommit(id, /* byEarlierCall= */ true, receipt));
           }
         };
     Timer[] read = {Timer.NONE};

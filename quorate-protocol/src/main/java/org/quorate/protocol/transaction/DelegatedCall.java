@@ -2,9 +2,7 @@ package org.quorate.protocol.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
@@ -13,14 +11,12 @@ import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.commit.Attempt;
 import org.quorate.protocol.transaction.commit.AttemptFailure;
 import org.quorate.protocol.transaction.commit.FailedCondition;
-import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.DelegationReply;
@@ -35,7 +31,7 @@ import org.quorate.protocol.wire.Record;
  *
  * <p>Invariant: once a step has a reply other than UNKNOWN or COMMITTED, it never commits (R9).
  */
-public final class DelegatedCall implements RemoteFunction, Delegator {
+public final class DelegatedCall implements DelegatedSteps, RemoteFunction, Delegator {
   /** Connects the call to its member. */
   public interface Listener {
     /** The latest step has ended with {@code reply}. */
@@ -64,8 +60,8 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
   private final PeerContext context;
   private final Coordinator coordinator;
   private final Listener listener;
+  private final DelegatedValues values;
 
-  private final Map<ByteString, Integer> valueBytesByKey = new HashMap<>();
   private @Nullable TransactionCall call;
   private @Nullable BodyExecution execution;
   private DelegatedStep step;
@@ -114,6 +110,7 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
     this.context = context;
     this.coordinator = coordinator;
     this.listener = listener;
+    this.values = new DelegatedValues(listener);
     this.step = firstStep;
     this.stepStartMillis = context.getMonotonicMillis();
     this.clockOffsetMillis = computeClockOffsetMillis();
@@ -121,15 +118,13 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
     this.lastHeardMillis = context.getMonotonicMillis();
   }
 
-  /** Runs the first step. Overloaded owners may reject it by its member's rank. */
+  @Override
   public void start() {
     Admission admission = Admission.createDelegated(context, step.getSheddingRank());
     call =
-        new TransactionCall(
+        step.createCall(
             context,
-            coordinator.createDelegateId(step.getMemberId()),
-            /* isOnlyUse= */ true,
-            step.getTimeoutMillis(/* elapsedMillis= */ 0),
+            coordinator,
             new CallSpec(
                 this::executeStep,
                 CallOptions.DEFAULT.withRemoteFunction(this).withDelegator(this),
@@ -140,12 +135,17 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
     call.start(/* isConnected= */ true);
   }
 
-  /** Returns false while a request or a decline is running. */
+  @Override
   public boolean acceptsStep() {
     return phase == Phase.ANSWERED || step.getKind() == Kind.READ;
   }
 
-  /** Replaces the latest step by {@code next}, which needs {@link #acceptsStep}. */
+  @Override
+  public boolean matchesStep(DelegatedStep next) {
+    return next.getProcedureCall() == null;
+  }
+
+  @Override
   public void startStep(DelegatedStep next) {
     endTimer.cancel();
     step = next;
@@ -158,17 +158,17 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
     runStep();
   }
 
-  /** Restarts the timeout of a request whose large values are in transfer, after a poll. */
+  @Override
   public void extendTransfer() {
     TransactionCall current = requireNonNull(call);
     if (phase == Phase.SUBMITTED
         && (current.getState() == CallState.UPLOADING
-            || sumValueBytes() > Limits.MAX_TRANSACTION_BYTES)) {
+            || values.sumBytes() > Limits.MAX_TRANSACTION_BYTES)) {
       current.extendTimeout(step.getTimeoutMillis(context.getMonotonicMillis() - stepStartMillis));
     }
   }
 
-  /** Ends the call, which needs {@link #acceptsStep}. */
+  @Override
   public void releaseLocks(boolean isDeclined) {
     requireNonNull(call).releaseAndRefuse(isDeclined && phase == Phase.ANSWERED);
   }
@@ -295,7 +295,7 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
             });
   }
 
-  /** Notes that the member's function is still running, or waiting for its records. */
+  @Override
   public void postponeRelease() {
     lastHeardMillis = Math.max(lastHeardMillis, context.getMonotonicMillis());
     restartSilenceTimer();
@@ -349,26 +349,15 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
   @Override
   public boolean admitValue(ByteString key, int byteCount) {
     if (phase == Phase.SUBMITTED) {
-      int addedByteCount = byteCount - valueBytesByKey.getOrDefault(key, 0);
-      if (addedByteCount > 0 && !listener.admitSubmittedBytes(addedByteCount)) {
-        return false;
-      }
-      valueBytesByKey.merge(key, byteCount, Math::max);
-      return true;
+      return values.admitSubmittedValue(key, byteCount);
     }
-    valueBytesByKey.merge(key, byteCount, Math::max);
-    long totalBytes = sumValueBytes();
-    if (totalBytes <= Limits.MAX_TRANSACTION_BYTES && listener.admitValueBytes((int) totalBytes)) {
+    if (values.admitReadValue(key, byteCount)) {
       return true;
     }
     // The round that asks is still handling a reply.
     endTimer.cancel();
     endTimer = context.schedule(0, this::refuseLargeRead);
     return false;
-  }
-
-  private long sumValueBytes() {
-    return valueBytesByKey.values().stream().mapToLong(bytes -> bytes).sum();
   }
 
   private void refuseLargeRead() {
@@ -430,15 +419,11 @@ public final class DelegatedCall implements RemoteFunction, Delegator {
 
   @Override
   public ByteString getTransactionId() {
-    return ByteString.copyFrom(step.getMemberId().toByteArray());
+    return step.encodeMemberId();
   }
 
   @Override
   public Map<ByteString, Change> createReceipt(TransactionRequest request) {
-    return ImmutableMap.of(
-        Keys.getReceiptKey(getTransactionId()),
-        RequestPlanner.createReceiptChange(
-            RequestPlanner.createReceipt(request, context.routes())
-                .setRequestFingerprint(step.getFingerprint())));
+    return step.createReceipt(request, context.routes(), /* result= */ null);
   }
 }

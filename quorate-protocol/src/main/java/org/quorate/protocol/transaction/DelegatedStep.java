@@ -15,9 +15,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.Principal;
+import org.quorate.api.ProcedureCall;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.Right;
@@ -28,10 +30,15 @@ import org.quorate.api.Write;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.routing.RouteCache;
+import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.transaction.commit.FailedCondition;
+import org.quorate.protocol.transaction.commit.RequestPlanner;
+import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.DelegationRequest;
 import org.quorate.protocol.wire.DelegationRequest.Entry;
 import org.quorate.protocol.wire.DelegationRequest.Kind;
+import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 
 /** A member's READ, COMMIT or DECLINE, checked against its rights. */
@@ -47,6 +54,7 @@ public final class DelegatedStep {
   private final List<String> declaredKeys;
   private final Map<String, Long> declaredCredits;
   private final TransactionRequest submitted;
+  private final @Nullable ProcedureCall procedureCall;
 
   /** The keys whose debits get the minimum 0. */
   private final Set<String> debitKeys;
@@ -59,14 +67,22 @@ public final class DelegatedStep {
   public DelegatedStep(Principal member, DelegationRequest message) {
     SheddingRanks.checkRank(message.getSheddingRank());
     checkArgument(
-        message.getKind() == Kind.COMMIT
-            ? message.getReadsCount() == 0
-            : message.getReadsCount() > 0 && message.getEntriesCount() == 0,
+        message.hasProcedure()
+            ? message.getKind() != Kind.DECLINE
+                && message.getReadsCount() + message.getEntriesCount() == 0
+            : message.getKind() == Kind.COMMIT
+                ? message.getReadsCount() == 0
+                : message.getReadsCount() > 0 && message.getEntriesCount() == 0,
         "a step of kind %s cannot have %s reads and %s entries",
         message.getKind(),
         message.getReadsCount(),
         message.getEntriesCount());
     this.member = member;
+    procedureCall =
+        message.hasProcedure()
+            ? new ProcedureCall(
+                message.getProcedure().getName(), message.getProcedure().getArgumentsMap())
+            : null;
     memberId = TransactionId.fromByteArray(message.getTransactionId().toByteArray());
     header =
         message.toBuilder()
@@ -104,7 +120,8 @@ public final class DelegatedStep {
 
   private boolean canChange(String key) {
     return Iterables.any(
-        EnumSet.complementOf(EnumSet.of(Right.READ)), right -> member.hasRight(right, key));
+        EnumSet.complementOf(EnumSet.of(Right.READ, Right.CALL)),
+        right -> member.hasRight(right, key));
   }
 
   /** Returns whether the step reads a key on which the member has no other right. */
@@ -115,12 +132,16 @@ public final class DelegatedStep {
   /** Returns whether the member has no right other than {@code read} on any key. */
   boolean hasReadOnlyMember() {
     return Iterables.all(
-        member.permissions(), permission -> permission.rights().equals(EnumSet.of(Right.READ)));
+        member.permissions(),
+        permission -> EnumSet.of(Right.READ, Right.CALL).containsAll(permission.rights()));
   }
 
   /** Returns the refusal of a step that the member's rights do not allow, or null. */
   public TransactionResult.@Nullable Refused findViolation() {
-    FailedCondition violation = MemberRights.findViolation(member, submitted);
+    FailedCondition violation =
+        procedureCall != null
+            ? MemberRights.findForbiddenCall(member, procedureCall)
+            : MemberRights.findViolation(member, submitted);
     if (violation == null) {
       violation = MemberRights.findUnreadableKey(member, readKeys);
     }
@@ -209,6 +230,43 @@ public final class DelegatedStep {
     return Longs.constrainToRange(header.getTimeoutMillis() - elapsedMillis, 0, maxMillis);
   }
 
+  /** Returns the delegate's call for this first step, under an ID of its own. */
+  TransactionCall createCall(
+      PeerContext context,
+      Coordinator coordinator,
+      CallSpec spec,
+      Consumer<TransactionResult> callback) {
+    return new TransactionCall(
+        context,
+        coordinator.createDelegateId(memberId),
+        /* isOnlyUse= */ true,
+        getTimeoutMillis(/* elapsedMillis= */ 0),
+        spec,
+        callback);
+  }
+
+  /** Returns the change that stores the member's receipt, with a procedure's {@code result}. */
+  Map<ByteString, Change> createReceipt(
+      TransactionRequest request, RouteCache routes, @Nullable Object result) {
+    Receipt.Builder receipt =
+        RequestPlanner.createReceipt(request, routes)
+            .setRequestFingerprint(header.getRequestFingerprint());
+    if (result != null) {
+      receipt.setResult(DelegationCodec.encodeProcedureResult(result));
+    }
+    return ImmutableMap.of(
+        Keys.getReceiptKey(encodeMemberId()), RequestPlanner.createReceiptChange(receipt));
+  }
+
+  /** Returns the call of a procedure, or null for a step of a member's own function. */
+  public @Nullable ProcedureCall getProcedureCall() {
+    return procedureCall;
+  }
+
+  ByteString encodeMemberId() {
+    return header.getTransactionId();
+  }
+
   long getMaxSilenceMillis() {
     return Longs.constrainToRange(header.getMaxSilenceMillis(), 0, MAX_TIMEOUT_MILLIS);
   }
@@ -239,9 +297,5 @@ public final class DelegatedStep {
 
   int getSheddingRank() {
     return header.getSheddingRank();
-  }
-
-  long getFingerprint() {
-    return header.getRequestFingerprint();
   }
 }

@@ -2,6 +2,7 @@ package org.quorate.protocol.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -26,6 +27,8 @@ import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.DelegationRequest;
+import org.quorate.protocol.wire.ProcedureResult;
+import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 
 /** The wire form of a delegated request and of its result. */
@@ -95,6 +98,7 @@ public final class DelegationCodec {
           .setState(DelegationReply.State.REFUSED)
           .setReason(refused.reason().name())
           .setDetail(refused.detail());
+      reply.setRequirement(Strings.nullToEmpty(refused.requirement()));
       if (limit != null) {
         reply.setLimit(limit);
       }
@@ -103,25 +107,61 @@ public final class DelegationCodec {
       }
     } else if (result instanceof TransactionResult.Expired) {
       reply.setState(DelegationReply.State.EXPIRED);
-    } else if (result.isCommitted()) {
+    } else if (result instanceof TransactionResult.Committed committed) {
       reply.setState(DelegationReply.State.COMMITTED);
+      if (committed.result() != null) {
+        reply.setResult(encodeProcedureResult(committed.result()));
+      }
     }
     return reply;
   }
 
   static TransactionResult decodeResult(TransactionId id, DelegationReply reply) {
     return switch (reply.getState()) {
-      case COMMITTED -> new TransactionResult.Committed(id);
+      case COMMITTED ->
+          new TransactionResult.Committed(
+              id, /* byEarlierCall= */ false, decodeProcedureResult(reply.getResult()));
       case EXPIRED -> new TransactionResult.Expired(id);
       case REFUSED ->
           reply.getKind().isEmpty()
               ? new TransactionResult.Refused(
-                  id, RefusalReason.valueOf(reply.getReason()), reply.getDetail())
+                  id,
+                  RefusalReason.valueOf(reply.getReason()),
+                  reply.getDetail(),
+                  /* kind= */ null,
+                  /* key= */ null,
+                  Strings.emptyToNull(reply.getRequirement()))
               : new FailedCondition(
                       RefusalKind.valueOf(reply.getKind()), reply.getKey(), reply.getDetail())
                   .createRefusal(id);
       case UNKNOWN, RUNNING, READ, TOO_LARGE, UNRECOGNIZED -> new TransactionResult.Unknown(id);
     };
+  }
+
+  static ProcedureResult encodeProcedureResult(Object value) {
+    ProcedureResult.Builder result = ProcedureResult.newBuilder();
+    if (value instanceof String text) {
+      return result.setText(text).build();
+    }
+    return (value instanceof Long number
+            ? result.setInteger(number)
+            : result.setBoolean((Boolean) value))
+        .build();
+  }
+
+  static @Nullable Object decodeProcedureResult(ProcedureResult result) {
+    return switch (result.getValueCase()) {
+      case TEXT -> result.getText();
+      case INTEGER -> result.getInteger();
+      case BOOLEAN -> result.getBoolean();
+      case VALUE_NOT_SET -> null;
+    };
+  }
+
+  /** Returns the result of a call that has found the committed {@code receipt}. */
+  static TransactionResult decodeCommit(TransactionId id, boolean byEarlierCall, Receipt receipt) {
+    return new TransactionResult.Committed(
+        id, byEarlierCall, decodeProcedureResult(receipt.getResult()));
   }
 
   private static Change encodeWrite(Write write) {

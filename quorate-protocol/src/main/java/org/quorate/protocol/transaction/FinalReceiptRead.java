@@ -1,7 +1,6 @@
 package org.quorate.protocol.transaction;
 
 import com.google.protobuf.ByteString;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
@@ -19,12 +18,12 @@ import org.quorate.protocol.wire.Receipt;
 final class FinalReceiptRead {
   private FinalReceiptRead() {}
 
-  /** Passes the receipt's aborted flag and fingerprint, or else an expired or unknown result. */
+  /** Passes the receipt, or else an expired or unknown result. */
   static Timer startRead(
       PeerContext context,
       TransactionId id,
       CallListener listener,
-      BiConsumer<Boolean, Long> onReceipt,
+      Consumer<Receipt> onReceipt,
       Consumer<TransactionResult> onNoReceipt) {
     SnapshotRead read =
         SnapshotRead.fetchRecord(
@@ -38,7 +37,7 @@ final class FinalReceiptRead {
               } else {
                 Receipt receipt = Records.parseReceipt(record);
                 listener.handleEvent(new CallEvent.CommitTimestamp(record.getTimestamp()));
-                onReceipt.accept(receipt.getAborted(), receipt.getRequestFingerprint());
+                onReceipt.accept(receipt);
               }
             });
     return read::cancel;

@@ -21,6 +21,7 @@ import org.quorate.api.HashedKeys;
 import org.quorate.api.Limits;
 import org.quorate.api.Permission;
 import org.quorate.api.Principal;
+import org.quorate.api.ProcedureCall;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.Right;
 import org.quorate.api.TransactionRequest;
@@ -76,7 +77,7 @@ public final class MemberRights {
       for (Permission other : permissions) {
         isReadable |= other.rights().contains(Right.READ) && other.coversKey(owned.keys());
         checkArgument(
-            EnumSet.of(Right.READ, Right.OWN).containsAll(other.rights())
+            EnumSet.of(Right.READ, Right.OWN, Right.CALL).containsAll(other.rights())
                 || !(other.coversKey(owned.keys()) || owned.coversKey(other.keys())),
             "the right own on %s must not overlap another writing right, got %s",
             owned.keys(),
@@ -92,8 +93,9 @@ public final class MemberRights {
     return Iterables.any(
         principal.permissions(),
         permission ->
-            !permission.rights().contains(Right.READ)
-                || !permission.rights().contains(Right.WRITE));
+            !permission.rights().contains(Right.CALL)
+                && (!permission.rights().contains(Right.READ)
+                    || !permission.rights().contains(Right.WRITE)));
   }
 
   /**
@@ -185,6 +187,19 @@ public final class MemberRights {
             write -> write instanceof Write.Add add && add.delta() > MAX_CREDIT_WITHOUT_READ);
     return findUnreadableKey(
         principal, Sets.union(request.getExpectedVersions().keySet(), largeCredits.keySet()));
+  }
+
+  /** Describes that {@code principal} may not make {@code call}, or returns null. */
+  static @Nullable FailedCondition findForbiddenCall(Principal principal, ProcedureCall call) {
+    return principal.hasRight(Right.CALL, call.name())
+        ? null
+        : new FailedCondition(
+            RefusalKind.CALL_FORBIDDEN,
+            call.name(),
+            principal.describeHolder()
+                + " lacks the right call on procedure \""
+                + call.name()
+                + "\"");
   }
 
   /** Returns the keys whose debits get the minimum 0 in place of their own, lower one. */

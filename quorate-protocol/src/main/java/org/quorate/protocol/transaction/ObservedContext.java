@@ -35,6 +35,11 @@ public record ObservedContext(
   }
 
   @Override
+  public void callProcedure() {
+    context.callProcedure();
+  }
+
+  @Override
   public void limitTimeout(long timeoutMillis) {
     context.limitTimeout(timeoutMillis);
   }

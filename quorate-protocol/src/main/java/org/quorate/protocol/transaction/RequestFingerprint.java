@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.TreeMap;
+import org.quorate.api.ProcedureCall;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.Write;
 
@@ -56,13 +57,17 @@ public final class RequestFingerprint {
 
   /** Returns whether a receipt with {@code fingerprint} may have committed {@code request}. */
   public static boolean matchesRequest(long fingerprint, TransactionRequest request) {
-    return fingerprint == UNKNOWN
-        || ((fingerprint ^ computeFingerprint(request)) & ~CALL_MASK) == 0;
+    return matchesFingerprint(fingerprint, computeFingerprint(request));
   }
 
-  /** Returns a fingerprint of {@code request} that differs from those of other calls. */
-  static long computeCallFingerprint(TransactionRequest request, long randomBits) {
-    return (computeFingerprint(request) ^ (randomBits & CALL_MASK)) | 1;
+  /** Like {@link #matchesRequest}, given the {@link #computeFingerprint} of a request or a call. */
+  public static boolean matchesFingerprint(long fingerprint, long computedFingerprint) {
+    return fingerprint == UNKNOWN || ((fingerprint ^ computedFingerprint) & ~CALL_MASK) == 0;
+  }
+
+  /** Returns a variant of {@code fingerprint} that differs from those of other calls. */
+  static long computeCallFingerprint(long fingerprint, long randomBits) {
+    return (fingerprint ^ (randomBits & CALL_MASK)) | 1;
   }
 
   /** Returns a nonzero hash that does not depend on the order of the keys. */
@@ -71,6 +76,15 @@ public final class RequestFingerprint {
     new TreeMap<>(request.getExpectedVersions())
         .forEach((key, version) -> putKey(hasher, 'e', key).putLong(version));
     new TreeMap<>(request.getWrites()).forEach((key, write) -> putWrite(hasher, key, write));
+    return hasher.hash().asLong() | 1;
+  }
+
+  /** Returns a nonzero hash of the name and the arguments, which equals that of no request. */
+  public static long computeFingerprint(ProcedureCall call) {
+    Hasher hasher = putKey(Hashing.sipHash24().newHasher(), 'c', call.name());
+    call.arguments()
+        .forEach(
+            (name, value) -> putBytes(putKey(hasher, '=', name), ByteString.copyFromUtf8(value)));
     return hasher.hash().asLong() | 1;
   }
 

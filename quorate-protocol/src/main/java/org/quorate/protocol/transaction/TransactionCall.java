@@ -32,6 +32,7 @@ import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.value.ValueUpload;
 import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 
 /**
@@ -381,7 +382,7 @@ final class TransactionCall implements Attempt.Listener {
     } else if (outcome.hasReceiptAborted()) {
       recordCommitTimestamp(outcome.getReceiptTimestamp());
       if (outcome.getReceiptAborted()) {
-        finishWithReceipt(/* aborted= */ true, outcome.getReceiptFingerprint());
+        finishCall(AbortedReceipts.createResult(id, outcome.getReceiptFingerprint(), refusal));
       } else {
         delegation.close();
         discardExecution();
@@ -396,14 +397,23 @@ final class TransactionCall implements Attempt.Listener {
       // The vote may be from a record's owner, which does not know whether the ID has committed.
       refuseCall(expiryPolicy.judgeExpiredVote(isOnlyCoordinator()));
     } else {
-      setOperation(
-          FinalReceiptRead.startRead(
-              context, id, listener, this::finishWithReceipt, this::finishCall));
+      readFinalReceipt();
     }
+  }
+
+  private void readFinalReceipt() {
+    setOperation(
+        FinalReceiptRead.startRead(
+            context, id, listener, this::finishWithReceipt, this::finishCall));
   }
 
   /** Reads the receipt from a quorum, because one owner may have missed its expiry by a revival. */
   private void confirmReceipt(AttemptOutcome outcome) {
+    if (options.procedureCall() != null) {
+      // Only a snapshot shows a member the procedure's result.
+      readFinalReceipt();
+      return;
+    }
     CommittedRead read =
         CommittedRead.fetchRecord(
             context,
@@ -414,7 +424,8 @@ final class TransactionCall implements Attempt.Listener {
               } else if (record.getVersion() > 1) {
                 finishCall(new TransactionResult.Expired(id));
               } else {
-                finishWithReceipt(/* aborted= */ false, outcome.getReceiptFingerprint());
+                long fingerprint = outcome.getReceiptFingerprint();
+                finishWithReceipt(Receipt.newBuilder().setRequestFingerprint(fingerprint).build());
               }
             });
     setOperation(read::close);
@@ -686,19 +697,14 @@ final class TransactionCall implements Attempt.Listener {
 
   private void commitAbortedReceipt() {
     context.countEvent("abort_attempts");
-    attempts.createAttempt().commitAbort(AbortedReceipts.createReceipt(refusal));
+    attempts
+        .createAttempt()
+        .commitAbort(AbortedReceipts.createReceipt(refusal, delegation.getProcedureFingerprint()));
   }
 
   /** Ends the call with a receipt that another call has written. */
-  private void finishWithReceipt(boolean aborted, long fingerprint) {
-    if (!aborted && delegation.hasSubmitted(fingerprint)) {
-      finishCall(new TransactionResult.Committed(id));
-    } else if (!aborted) {
-      listener.handleEvent(new CallEvent.EarlierCommit(fingerprint));
-      finishCall(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
-    } else {
-      finishCall(AbortedReceipts.createResult(id, fingerprint, refusal));
-    }
+  private void finishWithReceipt(Receipt receipt) {
+    finishCall(delegation.interpretReceipt(receipt, refusal));
   }
 
   private void finishCall(TransactionResult result) {

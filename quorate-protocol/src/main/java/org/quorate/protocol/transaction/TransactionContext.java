@@ -35,6 +35,9 @@ public interface TransactionContext {
    */
   void commit(TransactionRequest request);
 
+  /** Has a delegate commit {@link CallOptions#procedureCall}, in place of reads and a request. */
+  void callProcedure();
+
   /** Makes the call end within {@code timeoutMillis}, unless its timeout ends earlier. */
   void limitTimeout(long timeoutMillis);
 

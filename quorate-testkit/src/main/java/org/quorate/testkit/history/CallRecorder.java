@@ -23,11 +23,11 @@ public final class CallRecorder {
   private long endMicros = Operation.NEVER;
   private boolean hasResult;
 
-  CallRecorder(HistoryRecorder recorder, long client, TransactionId id) {
+  CallRecorder(HistoryRecorder recorder, long client, TransactionId id, long startMicros) {
     this.recorder = recorder;
     this.client = client;
     this.id = id;
-    startMicros = recorder.getMicros();
+    this.startMicros = startMicros;
     executionStartMicros = startMicros;
     readEndMicros = startMicros;
   }

@@ -71,8 +71,13 @@ public final class HistoryRecorder {
   }
 
   /** Starts to record a transaction call. Call it before the first message of the call. */
-  public synchronized CallRecorder startCall(long client, TransactionId id) {
-    CallRecorder call = new CallRecorder(this, client, id);
+  public CallRecorder startCall(long client, TransactionId id) {
+    return startCall(client, id, getMicros());
+  }
+
+  /** Like the other overload, for a call that has begun at {@code startMicros}. */
+  public synchronized CallRecorder startCall(long client, TransactionId id, long startMicros) {
+    CallRecorder call = new CallRecorder(this, client, id, startMicros);
     openCalls.add(call);
     return call;
   }

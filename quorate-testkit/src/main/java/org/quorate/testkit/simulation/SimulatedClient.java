@@ -22,6 +22,7 @@ import org.quorate.api.ChangePage;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Outcome;
+import org.quorate.api.ProcedureCall;
 import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -42,10 +43,12 @@ import org.quorate.protocol.bulk.ImportPreparation;
 import org.quorate.protocol.bulk.ImportReadiness;
 import org.quorate.protocol.bulk.StoreExport;
 import org.quorate.protocol.transaction.CallEvent;
+import org.quorate.protocol.transaction.CallOptions;
 import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.transaction.ObservedContext;
 import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.transaction.watch.KeyWatch;
 import org.quorate.protocol.wire.QuorumOrigin;
@@ -181,6 +184,30 @@ public final class SimulatedClient extends SimulatedPeer {
           call.recordRequest(request);
           session.getCoordinator().commit(id, request, timeoutMillis, callback);
         });
+  }
+
+  /** Starts {@code procedureCall}. The history also gets its executions at delegates. */
+  public PendingResult<TransactionResult> startProcedureCall(
+      TransactionId id, ProcedureCall procedureCall) {
+    CallSpec spec =
+        new CallSpec(
+            TransactionContext::callProcedure,
+            CallOptions.DEFAULT.withFixedRequest(true).withProcedureCall(procedureCall),
+            this::reportStep);
+    cluster.getProcedures().addCall(id);
+    return startCall(
+        id,
+        (call, callback) ->
+            session
+                .getCoordinator()
+                .runTransaction(
+                    id,
+                    timeoutMillis,
+                    spec,
+                    result -> {
+                      cluster.getProcedures().explainResult(call, result);
+                      callback.accept(result);
+                    }));
   }
 
   /** Starts to run {@code body}. */

@@ -79,6 +79,7 @@ public final class SimulatedCluster {
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration SETTLE_POLL_INTERVAL = Duration.ofMillis(500);
 
+  private final SimulatedProcedures procedures = new SimulatedProcedures();
   private final ClusterSettings settings;
   private final SplittableRandom seeds;
   private final EventQueue queue = new EventQueue();
@@ -523,5 +524,9 @@ public final class SimulatedCluster {
 
   private static Set<SimulatedHost> collectHosts(Collection<? extends SimulatedPeer> peers) {
     return peers.stream().map(SimulatedPeer::getHost).collect(Collectors.toSet());
+  }
+
+  SimulatedProcedures getProcedures() {
+    return procedures;
   }
 }

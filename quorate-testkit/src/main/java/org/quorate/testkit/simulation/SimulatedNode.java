@@ -60,6 +60,7 @@ public final class SimulatedNode extends SimulatedPeer {
 
   private boolean diskFull;
   private boolean isArchiveFailing;
+  private boolean hasEvaluator = true;
   private long serialHash = 1;
   private long location = 1;
   private long machineId;
@@ -433,7 +434,15 @@ public final class SimulatedNode extends SimulatedPeer {
             () -> bootstrapPeers,
             storeAuthentic,
             SimulatedInvites.AUTHORITY::isAuthentic,
-            (kind, records) -> !diskFull && !isArchiveFailing && archivedRecords.addAll(records)));
+            (kind, records) -> !diskFull && !isArchiveFailing && archivedRecords.addAll(records),
+            hasEvaluator
+                ? cluster.getProcedures().createLoader(cluster.getRecorder(), getHost().getIndex())
+                : null));
+  }
+
+  /** Makes later starts lack the evaluator of procedures. */
+  public void removeEvaluator() {
+    hasEvaluator = false;
   }
 
   private SimulatedStorage openStorage(SimulatedProcess process) {
