@@ -2,14 +2,14 @@
 (* A snapshot of three keys against the real-time order of commits. Each     *)
 (* key's quorum acts as one owner, and a coordinator's clock may show any    *)
 (* time. The key "b" gets guarded additions, "l" appends, and the others     *)
-(* exclusive locks. An attempt that would be abandoned, or a read that would *)
-(* repeat, stops.                                                            *)
+(* exclusive locks. A read that would repeat stops.                          *)
 EXTENDS Integers, FiniteSets, TLC
 
 CONSTANTS
   Attempts,      \* a subset of DOMAIN KeysOf
   ReadKeys,
   MaxTimestamp,
+  ValidatesEarly,  \* whether the validation may precede the result, as it does under a barrier
   Weakening      \* "None", or the name of the one rule to break
 
 KeysOf == [x |-> {"x"}, y |-> {"y"}, b |-> {"b"}, xy |-> {"x", "y"}, xb |-> {"x", "b"}, yb |-> {"y", "b"},
@@ -28,7 +28,8 @@ vars == <<timestamp, granted, ready, committed, realTime, reader>>
 
 (* old: the attempts that an earlier round has seen committed.              *)
 (* latest: the keys whose answer needed no outcome from elsewhere.          *)
-IdleReader == [timestamp |-> 0, old |-> {}, marked |-> {}, latest |-> {}, validated |-> {}]
+(* surveyed: the attempts that had committed before the validation.         *)
+IdleReader == [timestamp |-> 0, old |-> {}, marked |-> {}, latest |-> {}, validated |-> {}, surveyed |-> {}]
 
 Init ==
   /\ timestamp = [a \in Attempts |-> 0]
@@ -67,9 +68,15 @@ Commit(a) ==
   /\ committed' = committed \cup {a}
   /\ UNCHANGED <<timestamp, granted, realTime, reader, ready>>
 
+(* Only an early validation can tell this from an attempt that has not started. *)
+Abandon(a) ==
+  /\ ValidatesEarly /\ a \notin committed \cup ready /\ reader.validated # {}
+  /\ granted' = [granted EXCEPT ![a] = {}]
+  /\ UNCHANGED <<timestamp, committed, realTime, reader, ready>>
+
 (* Another snapshot follows every commit so far, and passes a read lock of a on some other key. *)
 PassReadLock(a) ==
-  /\ granted[a] = KeysOf[a] /\ a \notin committed \cup ready /\ "b" \notin KeysOf[a]
+  /\ granted[a] = KeysOf[a] /\ a \notin committed \cup ready /\ (ValidatesEarly \/ "b" \notin KeysOf[a])
   /\ realTime' = realTime \cup {<<b, a>> : b \in committed}
   /\ UNCHANGED <<timestamp, granted, committed, reader, ready>>
 
@@ -83,9 +90,9 @@ StartRead ==
                                               \/ Weakening = "UnboundedClockRate"}]
   /\ UNCHANGED <<timestamp, granted, committed, realTime, ready>>
 
-(* The freshness check and the read mark. *)
+(* The read mark. A read that validates early has no freshness check. *)
 Mark(k) ==
-  /\ reader # IdleReader /\ \A a \in GetWriters(k) : ~IsAboveRead(a)
+  /\ reader # IdleReader /\ (ValidatesEarly \/ \A a \in GetWriters(k) : ~IsAboveRead(a))
   /\ reader' = [reader EXCEPT !.marked = @ \cup {k},
                               !.latest = IF GetWriters(k) \subseteq committed THEN @ \cup {k} ELSE @]
   /\ UNCHANGED <<timestamp, granted, committed, realTime, ready>>
@@ -95,7 +102,8 @@ HasResult == reader.marked = ReadKeys /\ Included \subseteq committed
 RecentKeys == {k \in ReadKeys : (GetWriters(k) \cap Included) \ reader.old # {}}
 
 ValidatedKeys ==
-  IF RecentKeys = {} \/ Weakening = "SkipValidation" THEN {}
+  IF ValidatesEarly THEN ReadKeys
+  ELSE IF RecentKeys = {} \/ Weakening = "SkipValidation" THEN {}
   ELSE IF Weakening = "SkipAllRecentKeys" THEN ReadKeys \ RecentKeys
   ELSE IF Weakening = "SkipEveryAppendedKey" THEN ReadKeys \ {"l"}
   ELSE IF /\ Cardinality(RecentKeys) = 1
@@ -104,17 +112,25 @@ ValidatedKeys ==
   ELSE ReadKeys
 
 Validate(k) ==
-  /\ HasResult \/ (reader.marked = ReadKeys /\ Weakening = "ValidateBeforeOutcomes")
+  /\ HasResult \/ (reader # IdleReader /\ ValidatesEarly)
   /\ \A a \in GetWriters(k) : ~IsAboveRead(a)
-  /\ reader' = [reader EXCEPT !.validated = @ \cup {k}]
+  /\ reader' = [reader EXCEPT !.validated = @ \cup {k},
+                              !.surveyed = IF reader.validated # {} THEN @
+                                           ELSE IF Weakening = "SurveyCountsProposals"
+                                           THEN {a \in Attempts : granted[a] = KeysOf[a]}
+                                           ELSE committed]
   /\ UNCHANGED <<timestamp, granted, committed, realTime, ready>>
 
 Next ==
-  \/ \E a \in Attempts : Start(a) \/ PassReadLock(a) \/ MarkReady(a) \/ Commit(a) \/ \E k \in KeysOf[a] : Grant(a, k)
+  \/ \E a \in Attempts : Start(a) \/ PassReadLock(a) \/ MarkReady(a) \/ Commit(a) \/ Abandon(a)
+                          \/ \E k \in KeysOf[a] : Grant(a, k)
   \/ StartRead
   \/ \E k \in ReadKeys : Mark(k) \/ Validate(k)
 
-IsReturned == HasResult /\ ValidatedKeys \subseteq reader.validated
+IsReturned ==
+  /\ HasResult /\ ValidatedKeys \subseteq reader.validated
+  /\ ValidatesEarly /\ Weakening # "ValidateBeforeOutcomes" => Included \subseteq reader.surveyed
+
 Missed == {a \in committed : KeysOf[a] \cap ReadKeys # {}} \ Included
 
 GetCommitOrder(unorderedKeys) ==
@@ -130,6 +146,9 @@ IsAcyclic(nodes, edges) ==
 
 (* With a commit, the result has every one that ended before it began. *)
 FollowsRealTime == IsReturned => (Missed \X Included) \cap realTime = {}
+
+(* An early validation replaces the freshness check. *)
+NeverStale == IsReturned => Missed \cap reader.old = {}
 
 (* Ordering.tla covers the cycles of commits alone. The premise does not assume the order of appends. *)
 ReadAddsNoCycle ==
