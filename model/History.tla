@@ -9,6 +9,7 @@ CONSTANTS
   Owners,
   Updates,    \* the commits that are guarded updates; the others are exclusive writes
   CommitCount,
+  ChecksStaleness,
   Weakening   \* "None", or the name of the one rule to break
 
 Commits == 1..CommitCount
@@ -41,7 +42,7 @@ Init ==
 GetRecord(o) == Max(versions[o])
 
 Commit ==
-  /\ committedCount < CommitCount
+  /\ committedCount < CommitCount /\ (ChecksStaleness \/ cutoff # NoCutoff)
   /\ \E voters \in SUBSET Owners :
        /\ IsQuorum(voters)
        /\ \A o \in voters \cap reader.answered : committedCount + 1 > reader.timestamp
@@ -61,11 +62,6 @@ Install(o, n) ==
   /\ versions' = [versions EXCEPT ![o] = @ \cup {n}]
   /\ UNCHANGED <<committedCount, votes, updates, cutoff, reader>>
 
-Evict(o) ==
-  /\ \/ \E n \in versions[o] \ {GetRecord(o)} : versions' = [versions EXCEPT ![o] = @ \ {n}] /\ UNCHANGED updates
-     \/ \E n \in updates[o] : n <= GetRecord(o) /\ updates' = [updates EXCEPT ![o] = @ \ {n}] /\ UNCHANGED versions
-  /\ UNCHANGED <<committedCount, votes, cutoff, reader>>
-
 PassCutoff ==
   /\ cutoff = NoCutoff
   /\ cutoff' = [count |-> committedCount,
@@ -82,28 +78,29 @@ StartRead ==
 Fold(base, known) == base + Cardinality({n \in known : n > base /\ n <= reader.timestamp})
 
 (* The gap rule: the owner knows every commit between two of its versions. *)
-HasGap(o, base, next) ==
-  /\ Cardinality({n \in updates[o] : n > base /\ n < next}) + 1 # next - base
+HasGap(known, base, next) ==
+  /\ Cardinality({n \in known : n > base /\ n < next}) + 1 # next - base
   /\ Weakening # "HistoryIgnoresGap"
 
 AddAnswer(o, version, known) ==
   reader' = [reader EXCEPT !.answered = @ \cup {o}, !.version = Max({@, version}), !.updates = @ \cup known]
 
+(* The owner may have evicted any part of its history. *)
 Answer(o) ==
   /\ reader # IdleReader /\ ~IsQuorum(reader.answered)
   /\ cutoff.latest[o] <= reader.timestamp
   /\ IF GetRecord(o) <= reader.timestamp
      THEN /\ {n \in votes[o] : n > GetRecord(o) /\ n <= reader.timestamp} \subseteq updates[o]
           /\ AddAnswer(o, GetRecord(o), updates[o])
-     ELSE LET earlier == {n \in versions[o] : n <= reader.timestamp}
-          IN /\ earlier # {}
-             /\ ~HasGap(o, Max(earlier), Min(versions[o] \ earlier))
-             /\ AddAnswer(o, Fold(Max(earlier), updates[o]), {})
+     ELSE \E base, next \in versions[o], known \in SUBSET updates[o] :
+            /\ base <= reader.timestamp /\ reader.timestamp < next
+            /\ base = reader.timestamp \/ ~HasGap(known, base, next)
+            /\ AddAnswer(o, Fold(base, known), {})
   /\ UNCHANGED <<committedCount, votes, versions, updates, cutoff>>
 
 Next ==
   \/ Commit \/ PassCutoff \/ StartRead
-  \/ \E o \in Owners : Answer(o) \/ Evict(o) \/ \E n \in Commits : LearnUpdate(o, n) \/ Install(o, n)
+  \/ \E o \in Owners : Answer(o) \/ \E n \in Commits : LearnUpdate(o, n) \/ Install(o, n)
 
 Result == Fold(reader.version, reader.updates)
 

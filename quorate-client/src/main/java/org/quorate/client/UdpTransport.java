@@ -129,7 +129,8 @@ final class UdpTransport implements ClientTransport {
             (session, callback) ->
                 session
                     .getCoordinator()
-                    .readSnapshot(keys, maxValueBytes, timeoutMillis, retryCount::set, callback));
+                    .readSnapshot(
+                        keys, null, maxValueBytes, timeoutMillis, retryCount::set, callback));
     return pendingRecords.thenApply(
         result -> {
           Map<String, VersionedValue> records =

@@ -21,6 +21,12 @@ public final class Limits {
   /** The most records in one transaction or snapshot. */
   public static final int MAX_RECORD_COUNT = 64;
 
+  /** The most records in one stale snapshot. */
+  public static final int MAX_STALE_RECORD_COUNT = 1_024;
+
+  /** The largest sum of the values in one snapshot. Only a stale one can reach it. */
+  public static final int MAX_SNAPSHOT_BYTES = MAX_RECORD_COUNT * MAX_VALUE_BYTES;
+
   /** The largest sum of the keys and values that one transaction writes. */
   public static final int MAX_TRANSACTION_BYTES = 1024 * 1024;
 
@@ -129,6 +135,20 @@ public final class Limits {
         "request has %s records; the limit is %s",
         recordCount,
         MAX_RECORD_COUNT);
+  }
+
+  /**
+   * Checks the number of records in one snapshot.
+   *
+   * @throws IllegalArgumentException if {@code recordCount} is above the limit
+   */
+  public static void checkSnapshotSize(int recordCount, boolean isStale) {
+    checkArgument(
+        recordCount <= (isStale ? MAX_STALE_RECORD_COUNT : MAX_RECORD_COUNT),
+        "request has %s records; the limit is %s, or %s for a snapshot with a maximum staleness",
+        recordCount,
+        MAX_RECORD_COUNT,
+        MAX_STALE_RECORD_COUNT);
   }
 
   /**

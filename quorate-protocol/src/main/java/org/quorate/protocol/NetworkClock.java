@@ -43,6 +43,7 @@ public final class NetworkClock {
   private long horizonOffsetMillis;
   private long timestampBoundOffsetMillis;
   private long commitFloor;
+  private ObservedTimestamp observed = new ObservedTimestamp();
 
   /** Creates a clock that follows the wall clock until it has a sample. */
   public NetworkClock(Scheduler scheduler) {
@@ -180,6 +181,16 @@ public final class NetworkClock {
     if (!isFarAhead(timestamp)) {
       commitFloor = Math.max(commitFloor, timestamp);
     }
+  }
+
+  /** Returns the bound of what this peer's calls have read or committed. */
+  public ObservedTimestamp getObserved() {
+    return observed;
+  }
+
+  /** Makes this peer share that bound with the other sessions of its client. */
+  public void setObserved(ObservedTimestamp observed) {
+    this.observed = observed;
   }
 
   /** Returns the lowest timestamp for a new attempt. Guarded updates need distinct ones. */

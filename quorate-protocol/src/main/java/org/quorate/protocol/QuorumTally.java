@@ -83,6 +83,18 @@ public final class QuorumTally<T> {
     return countReplies(predicate) >= Shards.getQuorumSize(replies.size());
   }
 
+  /** Returns whether so many replies are negative that the other owners are no majority. */
+  public boolean excludesQuorum() {
+    return !replies.isEmpty()
+        && replies.size() - countReplies(isPositive.negate())
+            < Shards.getQuorumSize(replies.size());
+  }
+
+  /** Returns whether a majority has replied, but not positively. */
+  public boolean hasOnlyMixedQuorum() {
+    return !hasQuorum() && hasQuorum(reply -> true);
+  }
+
   /** Returns how many replies satisfy {@code predicate}. */
   public int countReplies(Predicate<T> predicate) {
     int count = 0;

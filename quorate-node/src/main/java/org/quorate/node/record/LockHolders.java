@@ -90,7 +90,7 @@ final class LockHolders {
       holder.subjectHash |= entry.getSubjectHash();
     }
     holder.learner = request.getLearner();
-    holder.startTimestamp = getStartTimestamp(request);
+
     // The decision owners take one delay to suspect the coordinator, and one to recover.
     holder.scheduleOverdue(2L * OwnerContext.clampRecoveryDelay(request.getRecoveryDelayMillis()));
   }
@@ -161,20 +161,8 @@ final class LockHolders {
     }
   }
 
-  /** Returns the lowest timestamp in the requests of {@code request}'s attempt. */
-  long getStartTimestamp(LockRequest request) {
-    Holder holder = holdersByAttempt.get(request.getAttemptId());
-    return Math.min(
-        request.getTimestamp(), holder == null ? Long.MAX_VALUE : holder.startTimestamp);
-  }
-
   boolean containsAttempt(long attemptId) {
     return holdersByAttempt.containsKey(attemptId);
-  }
-
-  boolean hasRecordLock(long attemptId) {
-    Holder holder = holdersByAttempt.get(attemptId);
-    return holder != null && !Iterables.all(holder.keys, Keys::isReceiptKey);
   }
 
   /** Returns how long {@code attemptId} has held a lock here, or 0 if it holds none. */
@@ -299,7 +287,7 @@ final class LockHolders {
     private @Nullable StagedProof relayProof;
     private ByteString learner = ByteString.EMPTY;
     int subjectHash;
-    private long startTimestamp = Long.MAX_VALUE;
+
     private long minCommitTimestamp;
     private boolean startsRecovery;
     private boolean isAwaited;

@@ -6,6 +6,7 @@ import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,8 +25,8 @@ import org.quorate.protocol.wire.BarrierRequest;
  * of 5 s. A member needs only the right to read for a barrier, so it must not block a key with one.
  *
  * <p>A key that is never quiet needs a barrier for every read. Beyond the quota, <em>busy</em> keys
- * therefore get one in the <em>shared interval</em>: the first half of each longest barrier period.
- * It is the same for all subjects, so writers keep the other half.
+ * therefore get one in the <em>shared intervals</em>, which start twice in each longest barrier
+ * period and cover half of it. They are the same for all subjects, so writers keep the other half.
  */
 final class MemberBarriers {
   private static final long BURST_MILLIS = 5_000;
@@ -37,7 +38,10 @@ final class MemberBarriers {
   private static final int MAX_BARRIER_COUNT = 16;
   private static final int MAX_SUBJECT_COUNT = 4_096;
 
-  private static final long SHARED_INTERVAL_MILLIS = MAX_PERIOD_MILLIS / 2;
+  private static final long HALF_PERIOD_MILLIS = MAX_PERIOD_MILLIS / 2;
+
+  /** The first interval of a period is the longer one, and serves the readers with slow links. */
+  private static final long SECOND_INTERVAL_MILLIS = 1_280;
 
   /**
    * A barrier that the quota does not cover.
@@ -116,16 +120,21 @@ final class MemberBarriers {
   }
 
   /**
-   * Limits {@code request} to the current or next shared interval, and to the keys that are busy or
-   * that {@code previous} covered in that interval. Returns null if no key is left.
+   * Limits {@code request} to the shared interval of its timestamp or to the next one, and to the
+   * keys that are busy or that {@code previous} covered in that interval. Returns null if no key is
+   * left.
    */
   private @Nullable BarrierRequest limitToSharedInterval(
       Usage usage, BarrierRequest request, @Nullable SharedBarrier previous) {
     long networkMillis = context.clock().getMillis();
-    long endMillis =
-        networkMillis
-            + 1
-            + LongMath.mod(SHARED_INTERVAL_MILLIS - networkMillis - 1, MAX_PERIOD_MILLIS);
+    long requestedMillis =
+        Longs.constrainToRange(
+            request.getTimestamp() / 1_000, networkMillis, networkMillis + HALF_PERIOD_MILLIS);
+    long startMillis = requestedMillis - LongMath.mod(requestedMillis, HALF_PERIOD_MILLIS);
+    if (computeIntervalEnd(startMillis) <= requestedMillis) {
+      startMillis += HALF_PERIOD_MILLIS;
+    }
+    long endMillis = computeIntervalEnd(startMillis);
     Set<ByteString> coveredKeys =
         previous != null && previous.endMillis() == endMillis ? previous.keys() : ImmutableSet.of();
     Set<ByteString> keys =
@@ -142,17 +151,23 @@ final class MemberBarriers {
     return request.toBuilder()
         .clearKeys()
         .addAllKeys(keys)
-        .setTimestamp(
-            Math.max(request.getTimestamp(), (endMillis - SHARED_INTERVAL_MILLIS) * 1_000))
+        .setTimestamp(Math.max(request.getTimestamp(), startMillis * 1_000))
         .setLeaseMillis((int) leaseMillis)
         .build();
   }
 
-  /** Returns whether {@code key} has a pending lock, or a commit within one interval's length. */
+  private static long computeIntervalEnd(long startMillis) {
+    return startMillis
+        + (startMillis % MAX_PERIOD_MILLIS == 0
+            ? HALF_PERIOD_MILLIS - SECOND_INTERVAL_MILLIS
+            : SECOND_INTERVAL_MILLIS);
+  }
+
+  /** Returns whether {@code key} has a pending lock, or a commit within half of a period. */
   private boolean isBusy(ByteString key) {
     LiveRow row = rows.getRow(key);
     long ageMillis = context.clock().getMillis() - row.getRecord().getTimestamp() / 1_000;
-    return Math.abs(ageMillis) < SHARED_INTERVAL_MILLIS
+    return Math.abs(ageMillis) < HALF_PERIOD_MILLIS
         || Iterables.any(row.getLocks(), lock -> !lock.isCommitted());
   }
 }

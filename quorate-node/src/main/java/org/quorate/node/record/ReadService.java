@@ -2,6 +2,7 @@ package org.quorate.node.record;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -35,6 +36,12 @@ final class ReadService {
   /** Most read locks end sooner, and a reader would download a large value that they replace. */
   private static final long LONG_READ_LOCK_MILLIS = 2_000;
 
+  /** With this many pending adds, the record is seldom unchanged for as long as a read takes. */
+  private static final int MIN_OVERLAPPING_ADD_COUNT = 4;
+
+  /** An attempt in time offers no timestamp that is this old. */
+  private static final long OLD_TIMESTAMP_MILLIS = 2_000;
+
   private record HeldKey(ByteString key, LockTable.Ticket ticket) {}
 
   private final OwnerContext context;
@@ -42,8 +49,11 @@ final class ReadService {
   private final LockTable lockTable;
   private final LockHolders holders;
   private final DurableReplies replies;
+  private final WriteBarriers barriers;
 
-  ReadService(OwnerContext context, LockHolders holders, DurableReplies replies) {
+  ReadService(
+      OwnerContext context, LockHolders holders, DurableReplies replies, WriteBarriers barriers) {
+    this.barriers = barriers;
     this.replies = replies;
     this.context = context;
     this.lockTable = context.rows().getLockTable();
@@ -61,6 +71,10 @@ final class ReadService {
     long timestamp = request.getTimestamp();
     checkArgument(
         timestamp >= 0 && timestamp < Records.TIMESTAMP_LIMIT, "invalid timestamp %s", timestamp);
+    checkArgument(
+        request.getStalenessMillis() >= 0,
+        "invalid staleness_millis %s",
+        request.getStalenessMillis());
     ReadReply.Builder reply = ReadReply.newBuilder();
     int replyBytes = 0;
     ReadReply.Builder floorReply = ReadReply.newBuilder();
@@ -99,6 +113,9 @@ final class ReadService {
     if (reply.getEntriesCount() > 0) {
       sendReply(sender, message.getRequestId(), reply, timestamp, request.getOmitValues());
     }
+    if (request.getEndedBarrierId() != 0) {
+      barriers.endBarrier(sender, request.getEndedBarrierId());
+    }
   }
 
   /** The floor lags behind the clock, so that no sender can fail the checks that are in time. */
@@ -116,14 +133,18 @@ final class ReadService {
     ReadRequest request = message.getReadRequest();
     long timestamp = request.getTimestamp();
     if (request.getLatestTimestampsOnly()) {
-      return createIncompleteAnswer(
-          replica, row, row.findLatestTimestamp(/* ignoredAttemptId= */ 0));
+      ReadReply.Entry answer =
+          createIncompleteAnswer(replica, row, row.findLatestTimestamp(/* ignoredAttemptId= */ 0));
+      return timestamp == 0 ? answer : addSurvey(answer.toBuilder(), row, timestamp);
     }
     if (timestamp == 0) {
       Record record =
-          request.getOmitValues()
-              ? row.getRecord().toBuilder().clearValue().build()
-              : row.getRecord();
+          entry.getRecordTimestamp() == 0
+              ? row.getRecord()
+              : findRecord(row, entry.getRecordTimestamp());
+      if (request.getOmitValues()) {
+        record = record.toBuilder().clearValue().build();
+      }
       return ReadReply.Entry.newBuilder()
           .setVoter(replica.getVoter())
           .setRecord(sender.principal().isMember() ? hideFingerprint(record) : record)
@@ -136,11 +157,7 @@ final class ReadService {
     HeldRead earlier = (HeldRead) lockTable.findWaiter(row.getKey(), ticket);
     boolean isRenewal = earlier != null && earlier.epoch == replica.getId().getEpoch();
     if (entry.getCheckFreshness() && !isRenewal) {
-      // An export includes read locks that commit below it, so no later reader may pass those.
-      long latest =
-          Math.max(
-              row.findLatestTimestamp(/* ignoredAttemptId= */ 0),
-              context.readMarks().getRaisedFloor());
+      long latest = findFreshTimestamp(row, request.getStalenessMillis());
       if (latest > timestamp) {
         // The next round starts after this version has committed.
         ReadReply.Entry.Builder answer = createIncompleteAnswer(replica, row, latest).toBuilder();
@@ -149,10 +166,10 @@ final class ReadService {
             : answer.build();
       }
     }
-    context.readMarks().raiseMark(row.getPosition(), timestamp);
+    raiseMark(row, request);
     List<RecordLock> locks = listHoldingLocks(row, timestamp);
     if (locks.isEmpty()) {
-      return createAnswer(replica, row, timestamp, entry.getInlineValue());
+      return createAnswer(replica, row, request, entry.getInlineValue());
     }
     if (earlier == null) {
       context.peer().countEvent("reads_held");
@@ -167,12 +184,60 @@ final class ReadService {
           entry.getSerializedSize(),
           new HeldRead(sender, message, entry, replica, arrivalMillis));
     }
-    ReadReply.Entry hold = describeHold(replica, row, locks, timestamp);
+    ReadReply.Entry hold = describeHold(replica, row, locks, request);
     if (hold == null) {
       locks.removeIf(RecordLock::hasChange);
       locks.forEach(lock -> holders.requestOutcome(lock.getAttemptId()));
     }
     return hold;
+  }
+
+  /** Returns the lowest timestamp at which a read of {@code row} is fresh enough. */
+  private long findFreshTimestamp(LiveRow row, long stalenessMillis) {
+    if (stalenessMillis > 0) {
+      return context.rows().getHistory().findLatestTimestamp(row, stalenessMillis);
+    }
+    // An export includes read locks that commit below it, so no later reader may pass those.
+    return Math.max(
+        row.findLatestTimestamp(/* ignoredAttemptId= */ 0), context.readMarks().getRaisedFloor());
+  }
+
+  /**
+   * The many keys of a stale read would evict recent marks, which would raise those of all keys.
+   */
+  private void raiseMark(LiveRow row, ReadRequest request) {
+    long ageMillis = context.peer().clock().getMillis() - request.getTimestamp() / 1_000;
+    if (request.getStalenessMillis() > 0 && ageMillis > OLD_TIMESTAMP_MILLIS) {
+      context.readMarks().raiseFloor(request.getTimestamp());
+    } else {
+      context.readMarks().raiseMark(row.getPosition(), request.getTimestamp());
+    }
+  }
+
+  /**
+   * Returns the record at {@code timestamp} if the history has it, and otherwise the current one.
+   */
+  private Record findRecord(LiveRow row, long timestamp) {
+    Record earlier =
+        row.getRecord().getTimestamp() > timestamp
+            ? context.rows().getHistory().findRecord(row, timestamp)
+            : null;
+    return earlier == null ? row.getRecord() : earlier;
+  }
+
+  private static ReadReply.Entry addSurvey(
+      ReadReply.Entry.Builder answer, LiveRow row, long timestamp) {
+    answer.setRecord(row.getRecord().toBuilder().clearValue());
+    for (RecordLock lock : row.getLocks()) {
+      if (lock.isCommitted() && lock.getCommitTimestamp() <= timestamp) {
+        answer.addUpdates(lock.encodeForFold().toBuilder().clearChange());
+      } else if (lock.hasChange()
+          && lock.blocksReadAt(timestamp, row.getRecord())
+          && lock.getGrantTimestamp() <= timestamp) {
+        answer.addPendingAttemptIds(lock.getAttemptId());
+      }
+    }
+    return answer.build();
   }
 
   /** Returns whether {@code row} has a change of {@code attemptId}. On a receipt, 0 names any. */
@@ -194,7 +259,7 @@ final class ReadService {
 
   /** Returns an answer that the reader can complete by following {@code locks}, or null. */
   private ReadReply.@Nullable Entry describeHold(
-      Replica replica, LiveRow row, List<RecordLock> locks, long timestamp) {
+      Replica replica, LiveRow row, List<RecordLock> locks, ReadRequest request) {
     boolean isSoleSmallLock =
         locks.size() == 1 && row.getRecord().getValue().size() <= LargeValues.MAX_INLINE_BYTES;
     if (row.isBusy() || !(isSoleSmallLock || areLongReadLocks(locks))) {
@@ -202,7 +267,7 @@ final class ReadService {
     }
     List<Lock> descriptions =
         Lists.transform(locks, lock -> lock.encodeForWaiter(/* includesChange= */ true));
-    return createAnswer(replica, row, timestamp, /* inlinesValue= */ false).toBuilder()
+    return createAnswer(replica, row, request, /* inlinesValue= */ false).toBuilder()
         .setIncomplete(true)
         .setHoldingLock(descriptions.get(0))
         .addAllOtherHoldingLocks(Iterables.skip(descriptions, 1))
@@ -229,6 +294,15 @@ final class ReadService {
             row.getLocks(), lock -> !lock.isCommitted() && !lock.getUnorderedKeyHashes().isEmpty());
   }
 
+  private static boolean hasOverlappingAdds(LiveRow row) {
+    return row.getLocks().size() >= MIN_OVERLAPPING_ADD_COUNT
+        && Collections2.filter(
+                    row.getLocks(),
+                    lock -> lock.isShared() && !lock.isCommitted() && !lock.getChange().hasAppend())
+                .size()
+            >= MIN_OVERLAPPING_ADD_COUNT;
+  }
+
   private static List<RecordLock> listHoldingLocks(LiveRow row, long timestamp) {
     List<RecordLock> locks = new ArrayList<>(row.getLocks());
     locks.removeIf(lock -> !lock.blocksReadAt(timestamp, row.getRecord()));
@@ -236,22 +310,28 @@ final class ReadService {
   }
 
   private ReadReply.Entry createAnswer(
-      Replica replica, LiveRow row, long timestamp, boolean inlinesValue) {
+      Replica replica, LiveRow row, ReadRequest request, boolean inlinesValue) {
+    long timestamp = request.getTimestamp();
+    Record record = request.getUsesHistory() ? findRecord(row, timestamp) : row.getRecord();
+    if (record.getTimestamp() > timestamp) {
+      return createIncompleteAnswer(replica, row, record.getTimestamp());
+    }
     if (row.getRecord().getTimestamp() > timestamp) {
-      return createIncompleteAnswer(replica, row, row.getRecord().getTimestamp());
+      context.peer().countEvent("reads_from_history");
     }
     ReadReply.Entry.Builder answer =
         ReadReply.Entry.newBuilder()
             .setVoter(replica.getVoter())
-            .setRecord(row.getRecord())
-            .setBusy(needsBarrier(row));
+            .setRecord(record)
+            .setBusy(needsBarrier(row))
+            .setHasOverlappingAdds(hasOverlappingAdds(row));
     long latest = row.findLatestTimestamp(/* ignoredAttemptId= */ 0);
     if (latest > timestamp) {
       answer.setLatestTimestamp(latest);
     }
-    int valueBytes = row.getRecord().getValue().size();
+    int valueBytes = record.getValue().size();
     if (valueBytes > LargeValues.MAX_INLINE_BYTES && !inlinesValue) {
-      answer.setRecord(row.getRecord().toBuilder().clearValue()).setOmittedValueBytes(valueBytes);
+      answer.setRecord(record.toBuilder().clearValue()).setOmittedValueBytes(valueBytes);
     }
     for (RecordLock lock : row.getLocks()) {
       if (lock.isCommitted() && lock.getCommitTimestamp() <= timestamp) {
@@ -267,6 +347,7 @@ final class ReadService {
         .setRecord(Record.newBuilder().setKey(row.getKey()))
         .setLatestTimestamp(latest)
         .setBusy(needsBarrier(row))
+        .setHasOverlappingAdds(hasOverlappingAdds(row))
         .setIncomplete(true)
         .build();
   }
@@ -309,7 +390,7 @@ final class ReadService {
   private final class HeldRead implements LockTable.Waiter {
     private final Peer reader;
     private final long requestId;
-    private final long timestamp;
+    private final ReadRequest request;
     private final boolean inlinesValue;
     private final long epoch;
     private final long arrivalMillis;
@@ -325,7 +406,7 @@ final class ReadService {
         long arrivalMillis) {
       this.reader = reader;
       this.requestId = message.getRequestId();
-      this.timestamp = message.getReadRequest().getTimestamp();
+      this.request = message.getReadRequest().toBuilder().clearEntries().build();
       this.inlinesValue = entry.getInlineValue();
       this.epoch = replica.getId().getEpoch();
       this.arrivalMillis = arrivalMillis;
@@ -341,6 +422,7 @@ final class ReadService {
         // A handoff may have merged locks that the read's freshness check did not see.
         return true;
       }
+      long timestamp = request.getTimestamp();
       RecordLock holdingLock = row.getLock(holdingAttemptId);
       if (holdingLock != null && holdingLock.blocksReadAt(timestamp, row.getRecord())) {
         return false;
@@ -352,7 +434,7 @@ final class ReadService {
       }
       ReadReply.Builder reply =
           ReadReply.newBuilder()
-              .addEntries(createAnswer(replica, row, timestamp, inlinesValue))
+              .addEntries(createAnswer(replica, row, request, inlinesValue))
               .setHeldMillis((int) (context.peer().getMonotonicMillis() - arrivalMillis));
       sendReply(reader, requestId, reply, timestamp, false);
       return true;

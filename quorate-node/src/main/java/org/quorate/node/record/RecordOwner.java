@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,11 +78,11 @@ public final class RecordOwner {
     holders = new LockHolders(context, breaker, this::applyOutcome);
     releases = new ReleaseReporter(context.peer(), context.store());
     replies = new DurableReplies(context);
-    reads = new ReadService(context, holders, replies);
+    barriers = new WriteBarriers(context.peer(), context.rows());
+    reads = new ReadService(context, holders, replies, barriers);
     listings = new ListService(context, replies);
     changes = new ChangeService(context, budget);
     watches = new WatchService(context);
-    barriers = new WriteBarriers(context.peer(), context.rows());
     exports = new ExportService(context, barriers, holders);
     values = new ValueCache(context);
     appliedCommits = new AppliedCommits(context.store());
@@ -180,13 +179,7 @@ public final class RecordOwner {
     LockRequest request = message.getLockRequest();
     LockService.checkRequest(request);
     holders.observeRequest(request);
-    barriers.runAfterBarriers(
-        message,
-        Lists.transform(request.getEntriesList(), LockRequest.Entry::getKey),
-        // The reader waits for a lock that the attempt already has.
-        holders.hasRecordLock(request.getAttemptId()) ? 0 : holders.getStartTimestamp(request),
-        Math.max(request.getTimestamp(), request.getCommitTimestamp()),
-        () -> handleLockRequest(sender, message));
+    barriers.runAfterBarriers(request, () -> handleLockRequest(sender, message));
   }
 
   private void handleLockRequest(Peer sender, Message received) {
@@ -424,6 +417,7 @@ public final class RecordOwner {
   }
 
   private void handleReplicaChange(Replica replica) {
+    context.rows().getHistory().removeShard(replica.getShard());
     if (context.replicas().getForks().isFork(replica.getStored())) {
       // R7: this node may join the chosen chain, which does not share a fork's decisions.
       context.recentDecisions().clear();

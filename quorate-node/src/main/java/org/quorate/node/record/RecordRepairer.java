@@ -2,8 +2,10 @@ package org.quorate.node.record;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -58,9 +60,17 @@ final class RecordRepairer {
   void handleRepair(Message message) {
     for (Record record : message.getRepair().getRecordsList()) {
       if (context.gate().admitRepair(record.getKey(), message)) {
-        mergeOwnedRecord(record);
+        mergeFold(record, RecordLock.decodeAll(message.getRepair().getUpdatesList()));
       }
     }
+  }
+
+  /** The updates precede the record, whose merge answers the held reads from the history. */
+  private void mergeFold(Record record, Collection<RecordLock> updates) {
+    if (!updates.isEmpty() && acceptsRecord(record)) {
+      context.rows().getHistory().addUpdates(context.rows().getRow(record.getKey()), updates);
+    }
+    mergeOwnedRecord(record);
   }
 
   /** Fetches the record from the co-owners if {@code hint} names a newer version. */
@@ -113,15 +123,19 @@ final class RecordRepairer {
    * version. A version below the floor is from before a revival.
    */
   void mergeOwnedRecord(Record record) {
+    if (acceptsRecord(record)) {
+      context.rows().mergeRecord(record);
+    }
+  }
+
+  private boolean acceptsRecord(Record record) {
     ByteString key = record.getKey();
     Replica replica = context.replicas().findWritableReplica(context.rows().getPosition(key));
-    if (replica != null
+    return replica != null
         && replica.getStored().getFencesCount() == 0
         && (Keys.isReceiptKey(key)
             ? !replica.isBelowDeleteWatermark(Keys.getTransactionId(key))
-            : record.getVersion() > replica.getRoute().wire().getVersionFloor())) {
-      context.rows().mergeRecord(record);
-    }
+            : record.getVersion() > replica.getRoute().wire().getVersionFloor());
   }
 
   /** Returns the highest timestamp of a committed update that is not folded, or 0. */
@@ -149,9 +163,10 @@ final class RecordRepairer {
         return;
       }
       Record record = requireNonNull(records.get(key));
-      mergeOwnedRecord(record);
+      Set<RecordLock> updates = read.getFoldedUpdates(key);
+      mergeFold(record, updates);
       Replica replica = context.replicas().findActiveReplica(context.rows().getPosition(key));
-      if (replica == null || !read.isFolded(key)) {
+      if (replica == null || updates.isEmpty()) {
         return;
       }
       Message.Builder repair =
@@ -159,7 +174,10 @@ final class RecordRepairer {
               .getRoute()
               .getId()
               .addressRequest(Message.newBuilder())
-              .setRepair(Repair.newBuilder().addRecords(record));
+              .setRepair(
+                  Repair.newBuilder()
+                      .addRecords(record)
+                      .addAllUpdates(Collections2.transform(updates, RecordLock::encodeForFold)));
       for (int index = 0; index < replica.getOwners().size(); index++) {
         if (index != replica.getOwnerIndex()) {
           context.peer().send(replica.getOwners().get(index), repair);

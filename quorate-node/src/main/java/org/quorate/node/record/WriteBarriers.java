@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,15 +16,16 @@ import org.quorate.api.Limits;
 import org.quorate.node.state.RowStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.BarrierRequest;
-import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.LockRequest;
 
 /**
- * Briefly defers lock requests for a reader that has to find its keys unchanged. Barriers affect
- * progress only: the reader validates its result against the rows.
+ * Briefly defers the writes above a timestamp for a reader that has to find its keys unchanged.
+ * Barriers affect progress only: the reader validates its result against the rows.
  *
  * <p>A request waits only for the barriers that existed when it arrived, so readers cannot starve
  * it.
@@ -41,10 +43,21 @@ final class WriteBarriers {
   private static final int DEFERRED_OVERHEAD_BYTES = 300;
 
   /** An export's barrier has no {@code keys}, and covers all. */
-  private record Barrier(Set<ByteString> keys, long timestamp, Timer expiry) {}
+  private record Barrier(Set<ByteString> keys, long timestamp, Timer expiry) {
+    /** A snapshot's barrier lets read locks pass, because its validation ignores them. */
+    boolean defersRequest(LockRequest request) {
+      return Records.getOfferedTimestamp(request) > timestamp
+          && Iterables.any(
+              request.getEntriesList(),
+              entry ->
+                  keys.isEmpty()
+                      ? !Keys.isReceiptKey(entry.getKey())
+                      : entry.hasChange() && keys.contains(entry.getKey()));
+    }
+  }
 
   private record DeferredRequest(
-      Set<Long> barrierIds, int byteCount, Runnable task, Timer timeout) {}
+      Set<Long> barrierIds, long timestamp, int byteCount, Runnable task, Timer timeout) {}
 
   private final PeerContext context;
   private final Map<Long, Barrier> barriersById = new LinkedHashMap<>();
@@ -81,6 +94,7 @@ final class WriteBarriers {
       Barrier previous = barriersById.put(barrierId, new Barrier(keys, timestamp, expiry));
       if (previous != null) {
         previous.expiry().cancel();
+        releaseRequests(barrierId, timestamp);
       }
     } else {
       context.countEvent("barriers_rejected");
@@ -91,27 +105,19 @@ final class WriteBarriers {
     Barrier barrier = barriersById.remove(barrierId);
     if (barrier != null) {
       barrier.expiry().cancel();
-      requests.forEach(request -> request.barrierIds().remove(barrierId));
-      resumption.scheduleIf(!requests.isEmpty());
+      releaseRequests(barrierId, Long.MAX_VALUE);
     }
   }
 
-  /**
-   * Runs {@code task}, which handles {@code message}, now or when its barriers have ended.
-   *
-   * <p>A snapshot's barrier lets the attempts that started below it finish, because the reader
-   * waits for their locks. An export's barrier defers whatever could commit above it.
-   *
-   * @param keys the keys that the request may lock
-   * @param startTimestamp the lowest timestamp at which its attempt may commit
-   * @param commitTimestamp the timestamp at which the request offers to commit, or 0
-   */
-  void runAfterBarriers(
-      Message message,
-      Iterable<ByteString> keys,
-      long startTimestamp,
-      long commitTimestamp,
-      Runnable task) {
+  /** Ends the snapshot's barrier {@code barrierId} of {@code sender}. */
+  void endBarrier(Peer sender, long barrierId) {
+    memberBarriers.limitBarrier(
+        sender.principal(), BarrierRequest.newBuilder().setBarrierId(barrierId).build());
+    removeBarrier(barrierId);
+  }
+
+  /** Runs {@code task}, which handles {@code request}, now or when its barriers have ended. */
+  void runAfterBarriers(LockRequest request, Runnable task) {
     if (barriersById.isEmpty() || deferredBytes > MAX_DEFERRED_BYTES) {
       task.run();
       return;
@@ -119,14 +125,11 @@ final class WriteBarriers {
     Set<Long> barrierIds = new HashSet<>();
     barriersById.forEach(
         (barrierId, barrier) -> {
-          if (barrier.keys().isEmpty()
-              ? Math.max(startTimestamp, commitTimestamp) > barrier.timestamp()
-              : startTimestamp > barrier.timestamp()
-                  && Iterables.any(keys, barrier.keys()::contains)) {
+          if (barrier.defersRequest(request)) {
             barrierIds.add(barrierId);
           }
         });
-    if (barrierIds.isEmpty() || Iterables.all(keys, Keys::isReceiptKey)) {
+    if (barrierIds.isEmpty()) {
       task.run();
       return;
     }
@@ -138,14 +141,28 @@ final class WriteBarriers {
               barrierIds.clear();
               resumption.scheduleIf(true);
             });
-    int byteCount = DEFERRED_OVERHEAD_BYTES + message.getSerializedSize();
+    int byteCount = DEFERRED_OVERHEAD_BYTES + request.getSerializedSize();
     deferredBytes += byteCount;
-    requests.add(new DeferredRequest(barrierIds, byteCount, task, timeout));
+    requests.add(
+        new DeferredRequest(
+            barrierIds, Records.getOfferedTimestamp(request), byteCount, task, timeout));
   }
 
+  /** Stops deferring the requests up to {@code timestamp} for the barrier {@code barrierId}. */
+  private void releaseRequests(long barrierId, long timestamp) {
+    for (DeferredRequest request : requests) {
+      if (request.timestamp() <= timestamp) {
+        request.barrierIds().remove(barrierId);
+      }
+    }
+    resumption.scheduleIf(!requests.isEmpty());
+  }
+
+  /** In timestamp order, no update needs a confirmation because of another one. */
   private void resumeRequests() {
     List<DeferredRequest> ready = new ArrayList<>();
     requests.removeIf(request -> request.barrierIds().isEmpty() && ready.add(request));
+    ready.sort(Comparator.comparingLong(DeferredRequest::timestamp));
     for (DeferredRequest request : ready) {
       request.timeout().cancel();
       deferredBytes -= request.byteCount();

@@ -331,6 +331,7 @@ public final class LockTable {
   }
 
   private void writeLock(LiveRow row, RecordLock lock) {
+    rows.getHistory().addWrite(row, lock.getMaxTimestamp());
     RecordLock previous = cacheLock(row, lock);
     store.putTransientValue(
         NodeStore.Table.LOCKS.createKey(lock.getAttemptId(), row.storageKey),

@@ -51,6 +51,7 @@ public final class RowStore {
   private final RecordTable table;
   private final LockTable locks;
   private final LatestCommits latestCommits;
+  private final RecentHistory history;
   private final LargeRecordCache largeRecords;
   private final Map<ByteString, LiveRow> rowsByKey = new LinkedHashMap<>();
 
@@ -80,6 +81,7 @@ public final class RowStore {
     this.table = new RecordTable(store);
     this.largeRecords = new LargeRecordCache(table);
     this.latestCommits = new LatestCommits(store);
+    this.history = new RecentHistory(environment);
     this.locks = new LockTable(environment, store, this);
     table.loadDigests();
     locks.loadLocks();
@@ -118,6 +120,10 @@ public final class RowStore {
 
   public LatestCommits getLatestCommits() {
     return latestCommits;
+  }
+
+  public RecentHistory getHistory() {
+    return history;
   }
 
   public LockTable getLockTable() {
@@ -221,6 +227,7 @@ public final class RowStore {
     }
     ByteString key = selectStoredKey(row, record);
     pinnedRows.handleChange(row.position, replaceKey(row.getRecord(), key), row.getLocks(), record);
+    history.addReplacement(row, record);
     writeRecord(row.storageKey, replaceKey(record, key));
     largeRecords.setRecord(row, record);
     updateTwin(row);
@@ -309,6 +316,7 @@ public final class RowStore {
         row.position, replaceKey(row.getRecord(), getPreferredKey(row)), row.getLocks(), null);
     locks.removeLocks(row, lock -> true);
     removeRegisters(row);
+    history.removeKey(row);
     table.writeRecord(row.storageKey, null);
     largeRecords.setRecord(row, Record.getDefaultInstance());
     updateTwin(row);

@@ -362,6 +362,7 @@ public final class StoreExport {
       Map<String, VersionedValue> page =
           ExportFilter.selectRecords(records, options, context.routes().getLayout());
       session.getCoordinator().getWatches().observeRecords(page);
+      context.clock().getObserved().observeRecords(records);
       listener.handleTombstones(
           ExportFilter.selectTombstones(records, context.routes()),
           ExportFilter.selectOmittedKeys(records, page));

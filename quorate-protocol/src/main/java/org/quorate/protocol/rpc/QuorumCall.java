@@ -125,6 +125,11 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     return 0;
   }
 
+  /** Returns how many keys one request may have. */
+  protected int getMaxRequestKeyCount() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Returns how long the owners may work on a request before they answer. */
   protected long getExpectedSilenceMillis() {
     return RetryPolicy.BACKOFF_MILLIS;
@@ -563,7 +568,8 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
       message = request.setSheddingRank(rank).build();
       requests.put(owned, message);
     }
-    if (message.getSerializedSize() > Network.MAX_PART_BYTES && owned.size() > 1) {
+    if (owned.size() > getMaxRequestKeyCount()
+        || (message.getSerializedSize() > Network.MAX_PART_BYTES && owned.size() > 1)) {
       Lists.partition(owned, (owned.size() + 1) / 2)
           .forEach(part -> sendToOwner(owner, part, requests));
     } else {

@@ -126,6 +126,7 @@ final class BodyExecution implements TransactionContext {
 
           this.onDiscarded = () -> {};
           allKeys.forEach(key -> readRecords.put(key, requireNonNull(records.get(key))));
+          context.clock().getObserved().observeRecords(readRecords.values());
           call.getListener().handleEvent(new CallEvent.ReadOrder(findValidator(allKeys) == null));
           call.getFunctionTimer().startInterval();
           onRecords.accept(Coordinator.decodeRecords(keys, readRecords));

@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction;
 
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import org.quorate.protocol.rpc.RouteRequester;
 import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.MessageHandler;
+import org.quorate.protocol.transaction.read.Staleness;
 import org.quorate.protocol.transaction.watch.KeyWatch;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
@@ -135,10 +137,24 @@ public final class ClientSession implements MessageHandler {
    * @throws IllegalStateException if too many watches are open
    */
   public KeyWatch startWatch(List<String> keys, KeyWatch.Listener listener) {
+    return startWatch(keys, /* staleness= */ null, listener);
+  }
+
+  /** Like the other overload, but with stale snapshots unless {@code staleness} is null. */
+  public KeyWatch startWatch(
+      List<String> keys, @Nullable Staleness staleness, KeyWatch.Listener listener) {
     MemberRights.checkReadable(context.environment().network().getLocalPrincipal(), keys);
     KeyWatch watch = new KeyWatch(context, coordinator.getWatches(), keys, listener);
+    watch.setStaleness(staleness);
     watch.start();
     return watch;
+  }
+
+  /** Returns the staleness of this client's reads with {@code maxStaleness}, or null without. */
+  public @Nullable Staleness createStaleness(@Nullable Duration maxStaleness) {
+    return maxStaleness == null
+        ? null
+        : new Staleness(maxStaleness.toMillis(), context.clock().getObserved());
   }
 
   /** Renews every watch now, as is due after a sleep or a change of address. */

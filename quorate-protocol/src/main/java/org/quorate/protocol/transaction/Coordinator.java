@@ -40,6 +40,7 @@ import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.read.OrderedRead;
 import org.quorate.protocol.transaction.read.PageSources;
 import org.quorate.protocol.transaction.read.PartitionRead;
+import org.quorate.protocol.transaction.read.Staleness;
 import org.quorate.protocol.transaction.watch.WatchRegistry;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
@@ -66,7 +67,7 @@ public final class Coordinator {
   public Coordinator(PeerContext context, IdScope idScope) {
     this.context = context;
     this.pageSources = new PageSources(context);
-    this.watches = new WatchRegistry(context.routes().getLayout());
+    this.watches = new WatchRegistry(context.routes().getLayout(), context.clock());
     this.ids = new BoundIds(context, idScope);
     this.origins = new IdOrigins(context, idScope, ids::hasNetworkTag);
     this.unfinishedAborts = new UnfinishedAborts(context, origins::checkOrigin);
@@ -135,7 +136,16 @@ public final class Coordinator {
       List<String> keys,
       long timeoutMillis,
       Consumer<@Nullable Map<String, VersionedValue>> callback) {
-    readSnapshot(keys, Integer.MAX_VALUE, timeoutMillis, retryCount -> {}, callback);
+    readSnapshot(keys, /* staleness= */ null, timeoutMillis, callback);
+  }
+
+  /** Like the other overload, but the snapshot is stale unless {@code staleness} is null. */
+  public void readSnapshot(
+      List<String> keys,
+      @Nullable Staleness staleness,
+      long timeoutMillis,
+      Consumer<@Nullable Map<String, VersionedValue>> callback) {
+    readSnapshot(keys, staleness, Integer.MAX_VALUE, timeoutMillis, retryCount -> {}, callback);
   }
 
   /**
@@ -145,6 +155,7 @@ public final class Coordinator {
    */
   public void readSnapshot(
       List<String> keys,
+      @Nullable Staleness staleness,
       int maxValueBytes,
       long timeoutMillis,
       IntConsumer onTimeout,
@@ -174,6 +185,7 @@ public final class Coordinator {
               reportRecords(values, deadline, () -> callback.accept(values));
             });
     read.limitValueBytes(maxValueBytes);
+    read.setStaleness(staleness);
     deadline.startWhenConnected(
         keys,
         () -> admission.runWhenAdmitted(encodeKeys(keys), () -> read.start(admission)),

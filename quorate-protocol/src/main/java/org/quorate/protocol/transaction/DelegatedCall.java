@@ -83,6 +83,7 @@ public final class DelegatedCall implements DelegatedSteps, RemoteFunction, Dele
   private boolean isReading;
   private boolean hasValidatedReads;
   private boolean isBelowFutureWatermark;
+  private long commitTimestamp;
 
   /** Ends the call after a read that exceeds the quota. */
   private Timer endTimer = Timer.NONE;
@@ -341,6 +342,9 @@ public final class DelegatedCall implements DelegatedSteps, RemoteFunction, Dele
             ? DelegationReply.newBuilder()
             : DelegationCodec.encodeResult(step.explainResult(result), limit);
     reply.setIsBelowFutureWatermark(isBelowFutureWatermark);
+    if (result.isCommitted()) {
+      reply.setCommitTimestamp(commitTimestamp);
+    }
     boolean hasComparedReads = phase == Phase.SUBMITTED && hasAllRecords();
     phase = Phase.ANSWERED;
     listener.handleReply(reply.setHasValidatedReads(hasComparedReads && hasValidatedReads));
@@ -374,6 +378,8 @@ public final class DelegatedCall implements DelegatedSteps, RemoteFunction, Dele
       hasValidatedReads = order.isValidated();
     } else if (event instanceof CallEvent.FutureWatermark) {
       isBelowFutureWatermark = true;
+    } else if (event instanceof CallEvent.CommitTimestamp commit) {
+      commitTimestamp = commit.timestamp();
     }
   }
 

@@ -1,6 +1,7 @@
 package org.quorate.testkit.history;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.ChangeEvent;
 import org.quorate.api.ChangePage;
 import org.quorate.api.Outcome;
@@ -88,6 +90,35 @@ public final class HistoryRecorder {
         new Operation.Snapshot(client, startMicros, getMicros(), convertReads(records)));
   }
 
+  /** Like the other overload, for a snapshot that is stale unless {@code maxStaleness} is null. */
+  public void recordSnapshot(
+      long client,
+      long startMicros,
+      @Nullable Duration maxStaleness,
+      Map<String, VersionedValue> records) {
+    if (maxStaleness == null) {
+      recordSnapshot(client, startMicros, records);
+    } else {
+      recordStaleSnapshot(client, startMicros, maxStaleness, /* isWatchEvent= */ false, records);
+    }
+  }
+
+  private void recordStaleSnapshot(
+      long client,
+      long startMicros,
+      Duration maxStaleness,
+      boolean isWatchEvent,
+      Map<String, VersionedValue> records) {
+    recordOperation(
+        new Operation.StaleSnapshot(
+            client,
+            startMicros,
+            getMicros(),
+            maxStaleness.toMillis() * 1_000,
+            isWatchEvent,
+            convertReads(records)));
+  }
+
   /** Records that {@code request} has just returned {@code page}. */
   public void recordPage(long client, long startMicros, PageRequest request, RecordPage page) {
     recordOperation(
@@ -120,10 +151,21 @@ public final class HistoryRecorder {
         .toList();
   }
 
-  /** Records that a watch is delivering {@code records}. */
-  public void recordWatchEvent(long client, long startMicros, Map<String, VersionedValue> records) {
-    recordOperation(
-        new Operation.WatchEvent(client, startMicros, getMicros(), convertReads(records)));
+  /**
+   * Records that a watch, which is stale unless {@code maxStaleness} is null, is delivering {@code
+   * records}.
+   */
+  public void recordWatchEvent(
+      long client,
+      long startMicros,
+      @Nullable Duration maxStaleness,
+      Map<String, VersionedValue> records) {
+    if (maxStaleness == null) {
+      recordOperation(
+          new Operation.WatchEvent(client, startMicros, getMicros(), convertReads(records)));
+    } else {
+      recordStaleSnapshot(client, startMicros, maxStaleness, /* isWatchEvent= */ true, records);
+    }
   }
 
   /** Records a resolution of {@code id} that has just returned {@code outcome}. */

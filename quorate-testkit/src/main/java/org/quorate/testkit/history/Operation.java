@@ -27,6 +27,7 @@ import org.quorate.protocol.Shards;
   @JsonSubTypes.Type(value = Operation.ConservedSum.class, name = "conserved_sum"),
   @JsonSubTypes.Type(value = Operation.Call.class, name = "call"),
   @JsonSubTypes.Type(value = Operation.Snapshot.class, name = "snapshot"),
+  @JsonSubTypes.Type(value = Operation.StaleSnapshot.class, name = "stale_snapshot"),
   @JsonSubTypes.Type(value = Operation.Page.class, name = "page"),
   @JsonSubTypes.Type(value = Operation.Changes.class, name = "changes"),
   @JsonSubTypes.Type(value = Operation.WatchEvent.class, name = "watch_event"),
@@ -97,6 +98,29 @@ public sealed interface Operation {
     /** Validates the fields. */
     public Snapshot {
       checkInterval(startMicros, endMicros);
+      reads = copyReads(reads);
+    }
+  }
+
+  /**
+   * A snapshot that may lack what ended in the {@code maxStalenessMicros} before its start, unless
+   * its own client has read or committed that.
+   *
+   * @param watchEvent whether a watch delivered it, like a {@link WatchEvent}
+   */
+  record StaleSnapshot(
+      long client,
+      long startMicros,
+      long endMicros,
+      long maxStalenessMicros,
+      boolean watchEvent,
+      List<Read> reads)
+      implements Operation {
+    /** Validates the fields. */
+    public StaleSnapshot {
+      checkInterval(startMicros, endMicros);
+      checkArgument(
+          maxStalenessMicros >= 0, "max_staleness_micros is negative: %s", maxStalenessMicros);
       reads = copyReads(reads);
     }
   }

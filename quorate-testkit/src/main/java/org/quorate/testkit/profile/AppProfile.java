@@ -5,6 +5,8 @@ import static org.quorate.testkit.profile.Ranges.checkFraction;
 import static org.quorate.testkit.profile.Ranges.checkRange;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 
 /**
@@ -40,7 +42,8 @@ public record AppProfile(
     double stallFraction,
     int meanStallMs,
     boolean uniformVanishing,
-    Ledgers ledgers) {
+    Ledgers ledgers,
+    Reads reads) {
   private static final int MAX_MILLIS = 60_000;
 
   /** The layout of the records that take guarded updates. */
@@ -90,8 +93,36 @@ public record AppProfile(
     }
   }
 
+  /**
+   * How clients read outside their bookings.
+   *
+   * @param maxStalenessMs if positive, that of all snapshots and watches
+   * @param busySnapshotsPerSecond the rate of the snapshots of all busy accounts, at any scale
+   * @param busyWatchCount the number of watches of all busy accounts, at any scale
+   */
+  public record Reads(int maxStalenessMs, double busySnapshotsPerSecond, int busyWatchCount) {
+    /** Validates the fields. */
+    public Reads {
+      checkRange("app.reads.max_staleness_ms", maxStalenessMs, 0, MAX_MILLIS);
+      checkRange("app.reads.busy_snapshots_per_second", busySnapshotsPerSecond, 0, 1_000);
+      checkRange("app.reads.busy_watch_count", busyWatchCount, 0, 1_000);
+    }
+
+    /** Returns the staleness of a snapshot or watch, or null if it is strictly serializable. */
+    public @Nullable Duration findMaxStaleness() {
+      return maxStalenessMs == 0 ? null : Duration.ofMillis(maxStalenessMs);
+    }
+  }
+
   /** Validates the fields. */
   public AppProfile {
+    checkArgument(
+        ledgers.busyAccountFraction > 0
+            || (reads.busySnapshotsPerSecond == 0 && reads.busyWatchCount == 0),
+        "app.reads.busy_snapshots_per_second and app.reads.busy_watch_count need app.ledgers.busy_account_fraction");
+    checkArgument(
+        !publicClients || reads.maxStalenessMs == 0,
+        "app.reads.max_staleness_ms excludes app.public_clients");
     checkArgument(
         updates.isSeparate()
             || (ledgers.appendsPerBooking == 0 && ledgers.busyAccountFraction == 0),

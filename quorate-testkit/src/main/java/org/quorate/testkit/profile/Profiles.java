@@ -33,6 +33,10 @@ public final class Profiles {
           "lending",
           "lending-rights",
           "lending-ledgers",
+          "fee-account",
+          "fee-account-stale",
+          "fee-stripes",
+          "read-heavy",
           "whole-app",
           "unprepared",
           "skewed",
@@ -85,6 +89,7 @@ public final class Profiles {
       }
       if (tree.get("app") instanceof ObjectNode app) {
         app.putIfAbsent("ledgers", readBuiltIn("standard").at("/app/ledgers"));
+        app.putIfAbsent("reads", readBuiltIn("standard").at("/app/reads"));
       }
       if (tree.get("clients") instanceof ObjectNode clients) {
         clients.putIfAbsent("watched_record_count", clients.numberNode(0));

@@ -244,6 +244,12 @@ public final class SimulatedClient extends SimulatedPeer {
 
   /** Starts to read a snapshot. The result is empty if the records are unavailable. */
   public PendingResult<Optional<Map<String, VersionedValue>>> startSnapshot(List<String> keys) {
+    return startSnapshot(keys, /* maxStaleness= */ null);
+  }
+
+  /** Like the other overload, but the snapshot is stale unless {@code maxStaleness} is null. */
+  public PendingResult<Optional<Map<String, VersionedValue>>> startSnapshot(
+      List<String> keys, @Nullable Duration maxStaleness) {
     long startMicros = recorder.getMicros();
     return startOperation(
         callback ->
@@ -251,10 +257,12 @@ public final class SimulatedClient extends SimulatedPeer {
                 .getCoordinator()
                 .readSnapshot(
                     keys,
+                    session.createStaleness(maxStaleness),
                     timeoutMillis,
                     records -> {
                       if (records != null) {
-                        recorder.recordSnapshot(getHost().getIndex(), startMicros, records);
+                        recorder.recordSnapshot(
+                            getHost().getIndex(), startMicros, maxStaleness, records);
                       }
                       callback.accept(Optional.ofNullable(records));
                     }));
@@ -306,13 +314,22 @@ public final class SimulatedClient extends SimulatedPeer {
       List<String> keys,
       Consumer<Map<String, VersionedValue>> listener,
       Consumer<WatchState> stateListener) {
+    return startWatch(keys, /* maxStaleness= */ null, listener, stateListener);
+  }
+
+  /** Like the other overload, but the watch is stale unless {@code maxStaleness} is null. */
+  public PendingResult<KeyWatch> startWatch(
+      List<String> keys,
+      @Nullable Duration maxStaleness,
+      Consumer<Map<String, VersionedValue>> listener,
+      Consumer<WatchState> stateListener) {
     KeyWatch.Listener recordingListener =
         new KeyWatch.Listener() {
           private long startMicros = recorder.getMicros();
 
           @Override
           public void handleSnapshot(Map<String, VersionedValue> records, Runnable onConsumed) {
-            recorder.recordWatchEvent(getHost().getIndex(), startMicros, records);
+            recorder.recordWatchEvent(getHost().getIndex(), startMicros, maxStaleness, records);
             startMicros = recorder.getMicros();
             listener.accept(records);
             onConsumed.run();
@@ -324,7 +341,11 @@ public final class SimulatedClient extends SimulatedPeer {
             stateListener.accept(state);
           }
         };
-    return startOperation(callback -> callback.accept(session.startWatch(keys, recordingListener)));
+    return startOperation(
+        callback ->
+            callback.accept(
+                session.startWatch(
+                    keys, session.createStaleness(maxStaleness), recordingListener)));
   }
 
   /** The records of an export, and its problem if it failed. */

@@ -1,6 +1,7 @@
 package org.quorate.testkit.workload;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -97,7 +98,8 @@ final class Client {
   void startWatch(Watchers.@Nullable Watcher watcher) {
     if (watcher != null) {
       watcher.setSlowLink(link.isSlow());
-      session.startWatch(watcher.getKeys(), watcher);
+      session.startWatch(
+          watcher.getKeys(), session.createStaleness(watcher.findMaxStaleness()), watcher);
       process.setOnSuspension(watcher::recordEnd);
     }
   }
@@ -144,8 +146,20 @@ final class Client {
 
   /** Reads one snapshot. The result is empty if a quorum did not answer in time. */
   CompletableFuture<Optional<Map<String, VersionedValue>>> readSnapshot(List<String> keys) {
+    return readSnapshot(keys, /* maxStaleness= */ null);
+  }
+
+  /** Like the other overload, but the snapshot is stale unless {@code maxStaleness} is null. */
+  CompletableFuture<Optional<Map<String, VersionedValue>>> readSnapshot(
+      List<String> keys, @Nullable Duration maxStaleness) {
     return Futures.captureResult(
-        callback -> getCoordinator().readSnapshot(keys, Workload.TIMEOUT_MILLIS, callback));
+        callback ->
+            getCoordinator()
+                .readSnapshot(
+                    keys,
+                    session.createStaleness(maxStaleness),
+                    Workload.TIMEOUT_MILLIS,
+                    callback));
   }
 
   void close() {

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.quorate.api.Limits;
 import org.quorate.api.Permission;
 import org.quorate.api.VersionedValue;
 import org.quorate.testkit.history.HistoryRecorder;
@@ -92,6 +93,12 @@ public final class Dataset {
     largeLedgerCount =
         Math.max(ledgers.appendsPerBooking(), countRecords(ledgers.recordFraction()));
     largeLedgerPadding = ".".repeat(ledgers.valueBytes());
+    AppProfile.Reads reads = profile.app().reads();
+    int busyAccountCount = firstLedgerIndex - firstBusyAccountIndex;
+    if (reads.busyWatchCount() > 0 || reads.busySnapshotsPerSecond() > 0) {
+      Limits.checkSnapshotSize(
+          busyAccountCount, reads.busyWatchCount() == 0 && reads.maxStalenessMs() > 0);
+    }
   }
 
   /** Returns whether bookings use guarded updates. Values then consist of the balance alone. */
@@ -125,6 +132,10 @@ public final class Dataset {
 
   boolean isBusyAccount(int index) {
     return index >= firstBusyAccountIndex && index < firstLedgerIndex;
+  }
+
+  List<String> listBusyAccountKeys() {
+    return IntStream.range(firstBusyAccountIndex, firstLedgerIndex).mapToObj(this::getKey).toList();
   }
 
   boolean isDeposit(int index) {

@@ -2,6 +2,7 @@ package org.quorate.testkit.workload;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.runtime.Scheduler;
+import org.quorate.testkit.profile.AppProfile;
 import org.quorate.testkit.profile.Profile;
 
 /** The clients and the arrivals of one event loop. Every method is called on that loop. */
@@ -122,6 +124,7 @@ public final class LoadGenerator {
     runAt(interval.endMicros(), () -> addClientCounts(1));
     startOrdinaryArrivals(interval);
     startBusyArrivals(interval);
+    startBusyReaders(interval);
     runAt(interval.startMicros(), () -> startSale(interval));
     long drainMillis =
         MAX_DRAIN_MILLIS + Math.round(profile.coordinators().maxResumeSeconds() * 1_000);
@@ -219,6 +222,20 @@ public final class LoadGenerator {
             arrival -> startSnapshot(arrival, busyPick.get(), records -> {}));
       }
     }
+  }
+
+  private void startBusyReaders(Interval interval) {
+    AppProfile.Reads reads = profile.app().reads();
+    BusyReaders readers = new BusyReaders(workload, pool, watchers);
+    readers.startWatches(share.divideCount(reads.busyWatchCount()));
+    startArrivals(
+        interval,
+        reads.busySnapshotsPerSecond(),
+        NO_BURST,
+        "hot",
+        arrival ->
+            readSnapshot(
+                arrival, readers.findReader(), readers.getKeys(), (client, records) -> {}));
   }
 
   /** A sale has no warm-up, which would use up its stock. */
@@ -320,26 +337,43 @@ public final class LoadGenerator {
         picker.pickIndexes(requiredIndexes, profile.load().maxRecordCount()).stream()
             .map(workload.dataset()::getKey)
             .toList();
-    Client client = pool.acquireClient();
+    readSnapshot(
+        arrival,
+        pool.acquireClient(),
+        keys,
+        (client, records) -> {
+          records.ifPresent(onRecords);
+          pool.releaseClient(client);
+        });
+  }
+
+  private void readSnapshot(
+      Arrival arrival,
+      @Nullable Client client,
+      List<String> keys,
+      BiConsumer<Client, Optional<Map<String, VersionedValue>>> onEnd) {
     if (client == null) {
       arrival.addLatency("snapshot", LatencyHistogram.INFINITE);
       return;
     }
     pending.increment();
     long startMicros = workload.getMicros();
+    Duration maxStaleness = profile.app().reads().findMaxStaleness();
     Futures.consumeResult(
         scheduler,
-        client.readSnapshot(keys),
+        client.readSnapshot(keys, maxStaleness),
         result -> {
           result.ifPresent(
-              records -> workload.recorder().recordSnapshot(client.getId(), startMicros, records));
-          result.ifPresent(onRecords);
+              records ->
+                  workload
+                      .recorder()
+                      .recordSnapshot(client.getId(), startMicros, maxStaleness, records));
           arrival.addLatency(
               "snapshot",
               result.isPresent()
                   ? workload.getElapsedMillis(arrival.scheduledMicros())
                   : LatencyHistogram.INFINITE);
-          pool.releaseClient(client);
+          onEnd.accept(client, result);
           pending.decrement();
         });
   }

@@ -1,6 +1,7 @@
 package org.quorate.testkit.workload;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -66,11 +67,15 @@ final class SettlementObserver {
     }
     pending.increment();
     long silentMicros = workload.getMicros();
+    // With no staleness to use, this read too waits for the locks, but sets no barrier.
+    Duration maxStaleness =
+        workload.profile().app().reads().maxStalenessMs() > 0 ? Duration.ZERO : null;
     NetworkProfile network = workload.profile().network();
     int delayMillis = network.maxDelayMs() + network.jitterMs() - network.minDelayMs();
     Futures.consumeResult(
         scheduler,
-        Futures.waitMillis(scheduler, delayMillis).thenCompose(unused -> client.readSnapshot(keys)),
+        Futures.waitMillis(scheduler, delayMillis)
+            .thenCompose(unused -> client.readSnapshot(keys, maxStaleness)),
         records -> {
           measurements
               .getHistogram("vanished.lock_release")

@@ -2,6 +2,7 @@ package org.quorate.testkit.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,12 +32,15 @@ final class Watchers {
     if (recordCount == 0) {
       return null;
     }
-    Watcher watcher =
-        new Watcher(
-            clientIds.getAsLong(),
-            picker.pickIndexes(List.of(), recordCount).stream()
-                .map(workload.dataset()::getKey)
-                .toList());
+    return createWatcher(
+        clientIds.getAsLong(),
+        picker.pickIndexes(List.of(), recordCount).stream()
+            .map(workload.dataset()::getKey)
+            .toList());
+  }
+
+  Watcher createWatcher(long clientId, List<String> keys) {
+    Watcher watcher = new Watcher(clientId, keys);
     watchers.add(watcher);
     return watcher;
   }
@@ -70,6 +74,10 @@ final class Watchers {
       return keys;
     }
 
+    @Nullable Duration findMaxStaleness() {
+      return workload.profile().app().reads().findMaxStaleness();
+    }
+
     synchronized void setSlowLink(boolean isSlow) {
       hasSlowLink = isSlow;
     }
@@ -78,7 +86,7 @@ final class Watchers {
       if (endMicros != Long.MAX_VALUE) {
         return;
       }
-      workload.recorder().recordWatchEvent(clientId, previousMicros, records);
+      workload.recorder().recordWatchEvent(clientId, previousMicros, findMaxStaleness(), records);
       previousMicros = workload.getMicros();
       records.forEach(
           (key, record) ->

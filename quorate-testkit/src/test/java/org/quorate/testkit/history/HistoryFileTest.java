@@ -62,7 +62,8 @@ class HistoryFileTest {
     recorder.recordPage(1, 0, new PageRequest("a/~/", 1, null), new RecordPage(Map.of(), "00"));
     recorder.recordOperation(
         new Operation.Changes(1, 0, 1, List.of("a"), List.of(HashedKeys.formatHash("d")), true));
-    recorder.recordWatchEvent(7, 0, Map.of("absent", new VersionedValue(0, null)));
+    recorder.recordWatchEvent(
+        7, 0, /* maxStaleness= */ null, Map.of("absent", new VersionedValue(0, null)));
     recorder.recordResolution(7, ID, 0, Outcome.ABORTED);
     recorder.recordOperation(
         new Operation.Settlement(ID.uuid(), 0, Operation.NEVER, Outcome.UNKNOWN));

@@ -2,6 +2,8 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,6 +83,9 @@ class MemberReadProgressScenarioTest extends MemberScenario {
         .getNetwork()
         .setLinkModel(LinkModel.createUniform(Duration.ofMillis(20), Duration.ofMillis(30)));
     long periodMillis = ReadBarrier.MAX_PERIOD_MILLIS;
+    // The writers' half of the period.
+    List<Range<Long>> freeIntervals =
+        List.of(Range.open(2_816L, 4_096L), Range.open(5_376L, periodMillis));
     List<Boolean> deferrals = new ArrayList<>();
 
     for (int index = 0; index < 600; index++) {
@@ -90,8 +95,10 @@ class MemberReadProgressScenarioTest extends MemberScenario {
       runIncrements(20, Duration.ofMillis(50));
       // The quota's burst has ended after 6 s, and 300 ms separate the samples from each boundary.
       if (index > 120
-          && offsetMillis > periodMillis / 2 + 300
-          && offsetMillis < periodMillis - 300) {
+          && Iterables.any(
+              freeIntervals,
+              interval ->
+                  interval.contains(offsetMillis - 300) && interval.contains(offsetMillis + 300))) {
         deferrals.add(countDeferredRequests() > deferredCount);
       }
     }

@@ -7,7 +7,6 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,14 +36,12 @@ import org.quorate.protocol.wire.Record;
 public final class OrderedRead {
   private static final int MAX_RETRIES_WITHOUT_BARRIER = 3;
 
-  private static final int MAX_LATE_ROUNDS_WITHOUT_BARRIER = 3;
   private static final int BUSY_KEY_COMMIT_COUNT = 8;
 
   private final PeerContext context;
   private final Set<ByteString> keys;
   private final Consumer<@Nullable Map<ByteString, Record>> callback;
   private final SnapshotRead read;
-  private final ReadBarrier barrier;
 
   /** The versions that this client has learned since the current read began. */
   private final Map<ByteString, Long> requiredVersions = new HashMap<>();
@@ -61,10 +58,13 @@ public final class OrderedRead {
   private Map<ByteString, Record> baseRecords = ImmutableMap.of();
 
   private @Nullable Validation validation;
+  private @Nullable ReadBarrier barrier;
+  private @Nullable Staleness staleness;
   private Timer retryTimer = Timer.NONE;
   private Runnable onOvertaken = () -> {};
 
   private int retryCount;
+  private int barrierCount;
   private boolean skipsValidation;
   private boolean defersValidation;
   private boolean isValidated = true;
@@ -77,14 +77,8 @@ public final class OrderedRead {
     this.context = context;
     this.keys = keys;
     this.callback = callback;
-    this.barrier = new ReadBarrier(context);
+
     this.read = new SnapshotRead(context, keys, this::handleRecords);
-    read.setLateRoundListener(
-        count -> {
-          if (count > MAX_LATE_ROUNDS_WITHOUT_BARRIER) {
-            requestBarrier();
-          }
-        });
   }
 
   /** Starts the read. If overloaded owners reject it, it waits for {@code admission}. */
@@ -101,6 +95,7 @@ public final class OrderedRead {
     read.resetLateRoundCount();
     read.forgetBusyKeys();
     retryCount = 0;
+    barrierCount = 0;
     baseRecords = previousRecords;
     long transitMicros = context.requester().getRoundTrip().getMeanMillis() * 1_000 / 2;
     startRead(defersValidation ? context.clock().getTimestamp() + transitMicros : 0);
@@ -114,6 +109,11 @@ public final class OrderedRead {
   /** See {@link SnapshotRead#setValueAdmission}. */
   public void setValueAdmission(BiPredicate<ByteString, Integer> admission) {
     read.setValueAdmission(admission);
+  }
+
+  /** Permits a stale result, which needs neither a validation nor a barrier. Null forbids it. */
+  public void setStaleness(@Nullable Staleness staleness) {
+    this.staleness = staleness;
   }
 
   /** Makes the read end without a validation, and request no barrier. */
@@ -182,19 +182,45 @@ public final class OrderedRead {
     if (validation != null) {
       validation.close();
     }
-    // The other readers of a busy key wait for the same commits, and end within a round trip.
-    barrier.releaseLease(hasBusyKey() ? context.requester().getRoundTrip().getMeanMillis() : 0);
+    if (barrier != null) {
+      barrier.close();
+      barrier = null;
+    }
   }
 
   private void startRead(long minTimestamp) {
+    clearRequirements();
+    read.setOverlapListener(permitsValidation() ? this::startBarrier : null);
+    if (staleness == null) {
+      read.start(minTimestamp);
+      return;
+    }
+    long timestamp = Math.max(minTimestamp, staleness.chooseTimestamp(context));
+    for (long reportedTimestamp : reportedTimestamps.values()) {
+      timestamp = Math.max(timestamp, reportedTimestamp);
+    }
+    // A fresh read has the observed commits too, and does not spread a timestamp that is far ahead.
+    boolean mayBeStale = timestamp >= staleness.observed().getTimestamp() && retryCount == 0;
+    read.startStale(timestamp, mayBeStale ? staleness.maxMillis() : 0);
+  }
+
+  private void clearRequirements() {
     requiredVersions.clear();
     requiredTimestamp = 0;
-    read.start(minTimestamp);
+  }
+
+  private boolean permitsValidation() {
+    return !skipsValidation && !defersValidation && staleness == null;
   }
 
   private void handleRecords(@Nullable Map<ByteString, Record> records) {
     if (records == null || records.isEmpty()) {
       finish(records);
+      return;
+    }
+    if (barrier != null) {
+      previousRecords = records;
+      barrier.handleRecords(records, read.getTimestamp(), read.findLaterTimestamp(keys));
       return;
     }
     Map<ByteString, Record> recent =
@@ -205,13 +231,15 @@ public final class OrderedRead {
             ? Sets.difference(keys, recent.keySet())
             : keys;
     boolean needsValidation = !recent.isEmpty() && !validatedKeys.isEmpty();
-    if (skipsValidation || defersValidation || !needsValidation) {
+    if (!permitsValidation() || !needsValidation) {
       isValidated = !needsValidation;
       finishIfCurrent(records);
       return;
     }
-    if (retryCount == 0 && needsBarrier()) {
-      requestBarrier();
+    long laterTimestamp = read.findLaterTimestamp(validatedKeys);
+    if (laterTimestamp > 0) {
+      retryRead(laterTimestamp);
+      return;
     }
     context.countEvent("read_validations");
     validation = new Validation(validatedKeys, records);
@@ -260,9 +288,7 @@ public final class OrderedRead {
     } else if (isOvertaken(records)) {
       context.countEvent("reads_overtaken");
       retryTimer = context.schedule(0, () -> startRead(read.getTimestamp()));
-      if (++retryCount > MAX_RETRIES_WITHOUT_BARRIER) {
-        requestBarrier();
-      }
+      retryCount++;
       onOvertaken.run();
     } else {
       finish(records);
@@ -271,21 +297,16 @@ public final class OrderedRead {
 
   private void retryRead(long minTimestamp) {
     context.countEvent("read_retries");
-    long delayMillis = 0;
-    if (needsBarrier()) {
-      requestBarrier();
-      // The keys keep changing until the timestamps of new attempts reach the barrier.
-      delayMillis =
-          (barrier.getTimestamp() - Math.max(minTimestamp, context.clock().getTimestamp())) / 1_000;
-    }
+    boolean needsBarrier = permitsValidation() && needsBarrier();
     if (baseRecords.isEmpty()) {
       baseRecords = previousRecords;
     }
     retryCount++;
-    retryTimer =
-        context.schedule(
-            Longs.constrainToRange(delayMillis, 0, context.getSlowRoundTripMillis()),
-            () -> startRead(minTimestamp));
+    if (needsBarrier) {
+      startBarrier(minTimestamp);
+    } else {
+      retryTimer = context.schedule(0, () -> startRead(minTimestamp));
+    }
   }
 
   /** A barrier delays writers, so it is for keys that are unlikely to pause by themselves. */
@@ -311,18 +332,46 @@ public final class OrderedRead {
             record -> record.getVersion() < requiredVersions.getOrDefault(record.getKey(), 0L));
   }
 
-  private void requestBarrier() {
-    if (skipsValidation) {
-      return;
-    }
-    // A lead would only make the attempts in flight take longer.
-    read.resetLateRoundCount();
-    barrier.requestLease(keys, /* isPeriodic= */ hasBusyKey());
+  private void startBarrier(long minTimestamp) {
+    read.setOverlapListener(null);
+    barrier = new ReadBarrier(context, keys, barrierCount++, new BarrierListener());
+    barrier.start(minTimestamp, /* isPeriodic= */ hasBusyKey());
   }
 
   private void finish(@Nullable Map<ByteString, Record> records) {
     cancel();
+    if (records != null) {
+      context.clock().getObserved().observeRecords(records.values());
+      if (staleness != null) {
+        staleness.observed().observeRecords(records.values());
+      }
+    }
     callback.accept(records);
+  }
+
+  private final class BarrierListener implements ReadBarrier.Listener {
+    @Override
+    public void startRead(long timestamp) {
+      clearRequirements();
+      read.startBehindBarrier(timestamp);
+    }
+
+    @Override
+    public void handleValidated(Map<ByteString, Record> records) {
+      barrier = null;
+      finishIfCurrent(records);
+    }
+
+    @Override
+    public void handleFailure(long minTimestamp) {
+      cancel();
+      retryRead(minTimestamp);
+    }
+
+    @Override
+    public void handleUnavailable() {
+      finish(null);
+    }
   }
 
   /** Any later write repeats the read, at a timestamp that includes it. */

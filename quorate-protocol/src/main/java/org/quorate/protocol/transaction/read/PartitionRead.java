@@ -225,6 +225,7 @@ public final class PartitionRead {
       if (context.routes().isReplaced(target.getTally().getOrigin())) {
         startRound(timestamp);
       } else {
+        context.clock().getObserved().raiseTimestamp(timestamp);
         finish(merge.buildPage());
       }
     }

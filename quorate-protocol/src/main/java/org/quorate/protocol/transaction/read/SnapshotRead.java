@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -19,8 +21,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.QuorumTally;
@@ -54,6 +57,8 @@ public final class SnapshotRead {
   /** Limits the lead over a timestamp that is ahead of the clock to about 1 s. */
   private static final int MAX_LEAD_DOUBLING_COUNT = 10;
 
+  private static final int MAX_LATE_ROUNDS_WITHOUT_LEAD = 1;
+
   private final PeerContext context;
   private final Collection<ByteString> keys;
   private final OutcomeSubscriptions locks;
@@ -73,7 +78,13 @@ public final class SnapshotRead {
   /** The rounds that an owner has found below its latest timestamp. */
   private int lateRoundCount;
 
-  private IntConsumer onLateRound = count -> {};
+  /** Null unless the reader gives up this read for a barrier; see {@link #setOverlapListener}. */
+  private @Nullable LongConsumer onOverlappingAdds;
+
+  /** Whether a round has exactly the timestamp that the caller or an owner has asked for. */
+  private boolean hasExactTimestamp;
+
+  private long stalenessMillis;
   private final Set<ByteString> busyKeys = new HashSet<>();
 
   /** A fold has no freshness check, and no need to ask for the outcomes that it waits for. */
@@ -85,8 +96,8 @@ public final class SnapshotRead {
   /** The {@link #seenTimestamps} at the latest {@link #start}. */
   private Map<ByteString, Long> oldTimestamps = ImmutableMap.of();
 
-  /** The keys whose latest result is newer than every owner's record. */
-  private final Set<ByteString> foldedKeys = new HashSet<>();
+  /** The updates in each key's latest result that no record of its quorum had. */
+  private final SetMultimap<ByteString, RecordLock> foldedUpdates = LinkedHashMultimap.create();
 
   /** The largest value of each key that a reply of the current round has left out. */
   private final Map<ByteString, Integer> omittedBytesByKey = new HashMap<>();
@@ -109,6 +120,7 @@ public final class SnapshotRead {
     locks.followProgress();
     this.callback = callback;
     this.downloads = new ValueDownloads(context, () -> requireNonNull(round).finishIfDownloaded());
+    downloads.downloadNamedVersions();
   }
 
   /** Starts a read that passes the record of {@code key}, or null if a quorum is unavailable. */
@@ -138,9 +150,12 @@ public final class SnapshotRead {
     this.admission = admission;
   }
 
-  /** Makes {@code listener} get the number of late rounds whenever one is repeated. */
-  void setLateRoundListener(IntConsumer listener) {
-    onLateRound = listener;
+  /**
+   * Makes the read end with a call of {@code listener} as soon as an owner reports overlapping adds
+   * above its timestamp. The listener gets their latest timestamp.
+   */
+  void setOverlapListener(@Nullable LongConsumer listener) {
+    onOverlappingAdds = listener;
   }
 
   /** Starts a read that reflects every commit acknowledged so far. */
@@ -150,6 +165,29 @@ public final class SnapshotRead {
 
   /** Starts such a read at {@code minTimestamp} or later. */
   void start(long minTimestamp) {
+    hasExactTimestamp = false;
+    stalenessMillis = 0;
+    startWithFreshnessCheck(minTimestamp);
+  }
+
+  /**
+   * Starts a read at {@code timestamp} or later that reflects every commit acknowledged {@code
+   * stalenessMillis} ago.
+   */
+  void startStale(long timestamp, long stalenessMillis) {
+    hasExactTimestamp = true;
+    this.stalenessMillis = stalenessMillis;
+    startWithFreshnessCheck(timestamp);
+  }
+
+  /** Starts a read at {@code timestamp} or later, whose freshness the caller validates. */
+  void startBehindBarrier(long timestamp) {
+    hasExactTimestamp = true;
+    freshnessTallies.clear();
+    startFollowingLocks(timestamp);
+  }
+
+  private void startWithFreshnessCheck(long minTimestamp) {
     followsLocks = true;
     oldTimestamps = ImmutableMap.copyOf(seenTimestamps);
     for (ByteString key : keys) {
@@ -168,9 +206,9 @@ public final class SnapshotRead {
     lateRoundCount = 0;
   }
 
-  /** Returns whether the result for {@code key} has updates that no owner in its quorum folded. */
-  public boolean isFolded(ByteString key) {
-    return foldedKeys.contains(key);
+  /** Returns the updates in the result for {@code key} that no owner in its quorum had folded. */
+  public Set<RecordLock> getFoldedUpdates(ByteString key) {
+    return foldedUpdates.get(key);
   }
 
   /** Starts a read at {@code timestamp} or later, which may be stale. */
@@ -193,7 +231,9 @@ public final class SnapshotRead {
   }
 
   private long computeTimestamp(long minTimestamp) {
-    return computeTimestamp(context, minTimestamp, lateRoundCount);
+    return hasExactTimestamp
+        ? minTimestamp
+        : computeTimestamp(context, minTimestamp, lateRoundCount);
   }
 
   /**
@@ -203,7 +243,7 @@ public final class SnapshotRead {
    */
   static long computeTimestamp(PeerContext context, long minTimestamp, int lateRoundCount) {
     long clockTimestamp = context.clock().getTimestamp();
-    if (lateRoundCount < 2) {
+    if (lateRoundCount <= MAX_LATE_ROUNDS_WITHOUT_LEAD) {
       return Math.max(minTimestamp, clockTimestamp);
     }
     return Math.max(
@@ -237,6 +277,18 @@ public final class SnapshotRead {
       seenTimestamps.clear();
     }
     return isReplaced;
+  }
+
+  /**
+   * Returns the highest timestamp above the round's that an answer for {@code selected} had, or 0.
+   */
+  long findLaterTimestamp(Set<ByteString> selected) {
+    return selected.stream()
+        .flatMap(
+            key -> requireNonNull(round).getTarget(key).getTally().getPositiveReplies().stream())
+        .mapToLong(ReadReply.Entry::getLatestTimestamp)
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether half of some key's replies in the latest round have reported a lock. */
@@ -300,6 +352,19 @@ public final class SnapshotRead {
     /** The replies that the reader has completed with such an outcome. */
     private final Set<ReadReply.Entry> completedEntries = Sets.newIdentityHashSet();
 
+    /**
+     * Whether the round goes on beside later commits, as long as the owners' histories may give it
+     * a quorum. Otherwise it repeats at the first sign of one, which would fail its validation.
+     */
+    private final boolean passesLaterCommits =
+        followsLocks && (hasExactTimestamp || lateRoundCount > MAX_LATE_ROUNDS_WITHOUT_LEAD);
+
+    /** The timestamp that the next round needs, unless this one gets its quorums. */
+    private long requiredTimestamp;
+
+    /** The value of {@link #requiredTimestamp} at the latest transmission. */
+    private long transmittedRequiredTimestamp;
+
     Round(long timestamp) {
       super(SnapshotRead.this.context, keys, entry -> !entry.getIncomplete());
       this.timestamp = timestamp;
@@ -307,7 +372,11 @@ public final class SnapshotRead {
 
     @Override
     protected Message.Builder buildRequest(List<Target<ReadReply.Entry>> owned) {
-      ReadRequest.Builder request = ReadRequest.newBuilder().setTimestamp(timestamp);
+      ReadRequest.Builder request =
+          ReadRequest.newBuilder()
+              .setTimestamp(timestamp)
+              .setUsesHistory(followsLocks)
+              .setStalenessMillis(stalenessMillis);
       for (Target<ReadReply.Entry> target : owned) {
         request.addEntries(
             ReadRequest.Entry.newBuilder()
@@ -317,6 +386,11 @@ public final class SnapshotRead {
                 .setInlineValue(inlineKeys.contains(target.getKey())));
       }
       return Message.newBuilder().setReadRequest(request);
+    }
+
+    @Override
+    protected int getMaxRequestKeyCount() {
+      return Limits.MAX_RECORD_COUNT;
     }
 
     @Override
@@ -334,8 +408,15 @@ public final class SnapshotRead {
       sampleTimes(sender, reply.getNetworkTimeMillis(), reply.getHeldMillis());
       for (ReadReply.Entry entry : reply.getEntriesList()) {
         addSeenVersion(entry.getRecord());
-        if (entry.getBusy()) {
+        if (entry.getBusy() || entry.getHasOverlappingAdds()) {
           busyKeys.add(entry.getRecord().getKey());
+        }
+        if (entry.getHasOverlappingAdds()
+            && entry.getLatestTimestamp() > timestamp
+            && onOverlappingAdds != null) {
+          cancel();
+          onOverlappingAdds.accept(entry.getLatestTimestamp());
+          return;
         }
         if (entry.getOmittedValueBytes() > 0) {
           omittedBytesByKey.merge(
@@ -370,7 +451,6 @@ public final class SnapshotRead {
             ReadReply.Entry completed = completeReply(held);
             return completed != null && completedEntries.add(completed) && entries.add(completed);
           });
-      long requiredTimestamp = 0;
       for (ReadReply.Entry entry : entries) {
         Target<ReadReply.Entry> target = getTarget(entry.getRecord().getKey());
         if (!admitVoter(target, entry.getVoter())) {
@@ -381,12 +461,27 @@ public final class SnapshotRead {
           requiredTimestamp = Math.max(requiredTimestamp, computeRequiredTimestamp(entry));
         }
       }
-      if (requiredTimestamp > timestamp) {
-        onLateRound.accept(++lateRoundCount);
-        startAt(computeTimestamp(requiredTimestamp));
+      if (requiredTimestamp > timestamp
+          && (!passesLaterCommits
+              || Iterables.any(
+                  getTargets(),
+                  target -> target.getTally().excludesQuorum() && !hasHeldReply(target)))) {
+        repeatRound();
       } else if (isComplete() && freshnessTallies.isEmpty()) {
         finishRound();
       }
+    }
+
+    private static boolean hasHeldReply(Target<ReadReply.Entry> target) {
+      return target
+              .getTally()
+              .countReplies(entry -> entry.getIncomplete() && entry.hasHoldingLock())
+          > 0;
+    }
+
+    private void repeatRound() {
+      lateRoundCount++;
+      startAt(computeTimestamp(requiredTimestamp));
     }
 
     /** Returns what the owner of {@code held} will answer, or null until the reader can tell. */
@@ -404,7 +499,9 @@ public final class SnapshotRead {
       ReadReply.Entry.Builder reply = held.toBuilder().clearHoldingLock().clearLatestTimestamp();
 
       if (decision.getCommitTimestamp() > timestamp) {
-        return reply.setLatestTimestamp(decision.getCommitTimestamp()).build();
+        return passesLaterCommits
+            ? null
+            : reply.setLatestTimestamp(decision.getCommitTimestamp()).build();
       }
       if (decision.getCommitTimestamp() > held.getRecord().getTimestamp()) {
         if (!lock.canApplyTo(held.getRecord())
@@ -486,6 +583,10 @@ public final class SnapshotRead {
         finish(null);
       } else if (isClockCorrected()) {
         SnapshotRead.this.start(/* minTimestamp= */ 0);
+      } else if (transmittedRequiredTimestamp > timestamp) {
+        repeatRound();
+      } else {
+        transmittedRequiredTimestamp = requiredTimestamp;
       }
     }
 
@@ -494,7 +595,7 @@ public final class SnapshotRead {
       close();
       heldEntries.clear();
       downloads.close();
-      admission.runWhenAdmitted(keys, () -> SnapshotRead.this.start(timestamp));
+      admission.runWhenAdmitted(keys, () -> startWithFreshnessCheck(timestamp));
     }
 
     private void finishRound() {
@@ -517,7 +618,10 @@ public final class SnapshotRead {
             if (downloaded.getVersion() >= newest.getRecord().getVersion()) {
               inlineKeys.add(target.getKey());
             }
-            startAt(Math.max(timestamp, context.clock().getTimestamp()));
+            startAt(
+                hasExactTimestamp
+                    ? timestamp
+                    : Math.max(timestamp, context.clock().getTimestamp()));
           }
           return;
         }
@@ -547,14 +651,12 @@ public final class SnapshotRead {
         updates.addAll(RecordLock.decodeAll(entry.getUpdatesList()));
       }
       Record record = updates.isEmpty() ? newest : Records.foldUpdates(newest, updates);
-      if (record.getVersion() > newest.getVersion()) {
-        foldedKeys.add(target.getKey());
-      } else {
-        foldedKeys.remove(target.getKey());
-        if (context.clock().getTimestamp() - record.getTimestamp()
-            > 2_000 * context.getSlowRoundTripMillis()) {
-          sendRepairHints(target, record.getVersion());
-        }
+      updates.removeIf(update -> update.getCommitTimestamp() <= newest.getTimestamp());
+      foldedUpdates.replaceValues(target.getKey(), updates);
+      if (updates.isEmpty()
+          && context.clock().getTimestamp() - record.getTimestamp()
+              > 2_000 * context.getSlowRoundTripMillis()) {
+        sendRepairHints(target, record.getVersion());
       }
       return record;
     }

@@ -30,9 +30,17 @@ public abstract class ValidationRound extends QuorumCall<Boolean> {
   /** Runs for each reply that exceeds a key's timestamp, and may close the round. */
   protected abstract void handleLaterWrite(long latestTimestamp);
 
+  /** Returns the request without its entries. */
+  protected ReadRequest.Builder createRequest() {
+    return ReadRequest.newBuilder().setLatestTimestampsOnly(true);
+  }
+
+  /** Runs for each entry of a reply whose voter may count. */
+  protected void handleEntry(ReadReply.Entry entry) {}
+
   @Override
   protected final Message.Builder buildRequest(List<Target<Boolean>> owned) {
-    ReadRequest.Builder request = ReadRequest.newBuilder().setLatestTimestampsOnly(true);
+    ReadRequest.Builder request = createRequest();
     for (Target<Boolean> target : owned) {
       request.addEntries(
           ReadRequest.Entry.newBuilder().setKey(target.getKey()).setEpoch(target.getEpoch()));
@@ -47,6 +55,9 @@ public abstract class ValidationRound extends QuorumCall<Boolean> {
       Target<Boolean> target = getTarget(entry.getRecord().getKey());
       boolean isCurrent =
           entry.getLatestTimestamp() <= requireNonNull(maxTimestamps.get(target.getKey()));
+      if (admitVoter(target, entry.getVoter())) {
+        handleEntry(entry);
+      }
       addReply(target, entry.getVoter(), isCurrent);
       if (!isCurrent) {
         laterTimestamp = Math.max(laterTimestamp, entry.getLatestTimestamp());

@@ -82,10 +82,17 @@ public final class ValueDownloads {
   /** Each owner occurs once for each byte of its downloads that do not lag. */
   private final Multiset<Peer> downloadingBytes = HashMultiset.create();
 
+  private boolean downloadsNamedVersions;
+
   /** Creates an idle instance; {@code onProgress} runs after each download, failed ones too. */
   public ValueDownloads(PeerContext context, Runnable onProgress) {
     this.context = context;
     this.onProgress = onProgress;
+  }
+
+  /** Asks each source for the version that its reply has named, even if it has a later one. */
+  public void downloadNamedVersions() {
+    downloadsNamedVersions = true;
   }
 
   /** Downloads the value that {@code entry} omits, unless that version is already downloaded. */
@@ -256,7 +263,9 @@ public final class ValueDownloads {
               .addEntries(
                   ReadRequest.Entry.newBuilder()
                       .setKey(key)
-                      .setEpoch(source.entry().getVoter().getEpoch()));
+                      .setEpoch(source.entry().getVoter().getEpoch())
+                      .setRecordTimestamp(
+                          downloadsNamedVersions ? source.entry().getRecord().getTimestamp() : 0));
       return context
           .requester()
           .call(

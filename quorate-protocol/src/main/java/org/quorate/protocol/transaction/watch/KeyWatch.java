@@ -27,6 +27,7 @@ import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.read.OrderedRead;
+import org.quorate.protocol.transaction.read.Staleness;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
@@ -159,6 +160,11 @@ public final class KeyWatch {
    */
   public void limitValueBytes(int byteCount) {
     read.limitValueBytes(byteCount);
+  }
+
+  /** Permits stale snapshots. Call it before {@link #start}. */
+  public void setStaleness(@Nullable Staleness staleness) {
+    read.setStaleness(staleness);
   }
 
   DeferredResults getDeferredResults() {

@@ -13,6 +13,7 @@ import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.NetworkClock;
 
 /**
  * The open watches of one client. It tells them what the client's other calls return, so that no
@@ -30,9 +31,11 @@ public final class WatchRegistry {
       MultimapBuilder.linkedHashKeys().linkedHashSetValues().build();
 
   private final KeyLayout layout;
+  private final NetworkClock clock;
 
-  public WatchRegistry(KeyLayout layout) {
+  public WatchRegistry(KeyLayout layout, NetworkClock clock) {
     this.layout = layout;
+    this.clock = clock;
   }
 
   /**
@@ -62,6 +65,7 @@ public final class WatchRegistry {
    * is empty if not known.
    */
   public void observeCommit(Set<String> keys, long timestamp) {
+    clock.getObserved().raiseTimestamp(timestamp);
     if (keys.isEmpty()) {
       watches.forEach(watch -> watch.requireTimestamp(timestamp));
     } else if (!watches.isEmpty()) {

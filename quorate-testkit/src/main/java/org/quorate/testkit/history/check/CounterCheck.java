@@ -47,11 +47,35 @@ final class CounterCheck {
       if (hasAdds) {
         checkBounds(read, counter);
       }
+      if (readSet.kind == ReadSet.Kind.STALE_SNAPSHOT) {
+        checkOwnUpdates(read, counter.updates);
+      }
       if (selection == null) {
         findings.addUnchecked(Unchecked.UNVERIFIED_NUMBER);
       } else if (checkCount(read, selection) && hasAdds) {
         checkNumber(read, counter, selection);
       }
+    }
+  }
+
+  /** The staleness of {@code read} does not apply to the updates of its own client. */
+  private void checkOwnUpdates(Observation read, List<Update> updates) {
+    ReadSet readSet = read.readSet();
+    long lowestVersion = read.record().initialVersion;
+    for (Update update : updates) {
+      long micros = update.getAcknowledgedMicros();
+      if (timeline.isBefore(micros, readSet.startMicros)
+          || (update.transaction().acknowledgedClient == readSet.client
+              && micros < readSet.ownMicros)) {
+        lowestVersion++;
+      }
+    }
+    if (read.version() < lowestVersion) {
+      findings.addViolation(
+          Rule.STALE_READ,
+          "%s misses commits: its client's and those that precede it reach version %s",
+          read,
+          lowestVersion);
     }
   }
 

@@ -139,9 +139,7 @@ final class FreshnessCheck {
 
   private void checkRead(Observation read) {
     long startMicros = read.readSet().startMicros;
-    // The client does not see when a watch's read starts, only when it is delivered.
-    long clientMicros =
-        read.readSet().kind == ReadSet.Kind.WATCH_EVENT ? read.readSet().endMicros : startMicros;
+    long clientMicros = read.readSet().ownMicros;
     Bound bound = earliestBound;
     if (bound == null || bound.micros() >= clientMicros) {
       return;

@@ -1,5 +1,6 @@
 package org.quorate.testkit.history.check;
 
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -77,6 +78,8 @@ final class HistoryIndex {
               null,
               event.reads().size()),
           event.reads());
+    } else if (operation instanceof Operation.StaleSnapshot snapshot) {
+      addStaleSnapshot(snapshot);
     } else if (operation instanceof Operation.Page page) {
       ReadSet readSet =
           new ReadSet(
@@ -241,6 +244,19 @@ final class HistoryIndex {
         || (readSet.kind != ReadSet.Kind.AUDIT && reads.size() > 1)) {
       atomicReadSets.add(readSet);
     }
+  }
+
+  private void addStaleSnapshot(Operation.StaleSnapshot snapshot) {
+    ReadSet readSet =
+        new ReadSet(
+            ReadSet.Kind.STALE_SNAPSHOT,
+            snapshot.client(),
+            LongMath.saturatedSubtract(snapshot.startMicros(), snapshot.maxStalenessMicros()),
+            snapshot.endMicros(),
+            null,
+            snapshot.reads().size());
+    readSet.ownMicros = snapshot.watchEvent() ? snapshot.endMicros() : snapshot.startMicros();
+    addReads(readSet, snapshot.reads());
   }
 
   private void addAudit(Operation.Audit audit) {

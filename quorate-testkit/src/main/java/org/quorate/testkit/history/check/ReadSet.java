@@ -14,6 +14,7 @@ final class ReadSet implements Evidence {
   enum Kind {
     SNAPSHOT,
     WATCH_EVENT,
+    STALE_SNAPSHOT,
     PAGE,
     EXECUTION,
     AUDIT
@@ -21,10 +22,16 @@ final class ReadSet implements Evidence {
 
   final Kind kind;
   final long client;
+
+  /** The reads have all that ended before this time. */
   final long startMicros;
+
   final long endMicros;
   final @Nullable TransactionHistory transaction;
   final List<Observation> observations;
+
+  /** The reads have all that their own client had read or committed before this time. */
+  long ownMicros;
 
   /** The request that expects these versions, if the execution submitted one. */
   @Nullable Candidate candidate;
@@ -47,6 +54,8 @@ final class ReadSet implements Evidence {
     this.startMicros = startMicros;
     this.endMicros = endMicros;
     this.transaction = transaction;
+    // The client does not see when a watch's read starts, only when it is delivered.
+    ownMicros = kind == Kind.WATCH_EVENT ? endMicros : startMicros;
     observations = new ArrayList<>(readCount);
   }
 

@@ -99,7 +99,9 @@ final class SerializabilityCheck {
 
   /** Returns whether {@code reads} may have only the later of two unrelated commits. */
   private static boolean isUnordered(ReadSet reads) {
-    return reads.kind == ReadSet.Kind.PAGE || reads.isDiscarded();
+    return reads.kind == ReadSet.Kind.PAGE
+        || reads.kind == ReadSet.Kind.STALE_SNAPSHOT
+        || reads.isDiscarded();
   }
 
   /** Here a commit begins with its execution, whose reads may already have taken the locks. */

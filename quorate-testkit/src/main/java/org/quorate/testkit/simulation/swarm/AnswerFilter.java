@@ -110,6 +110,10 @@ final class AnswerFilter {
       isDiscarded =
           hasAnswer(
               read.client(), null, matchShards(read.reads()), read.startMicros(), read.endMicros());
+    } else if (operation instanceof Operation.StaleSnapshot read) {
+      isDiscarded =
+          hasAnswer(
+              read.client(), null, matchShards(read.reads()), read.startMicros(), read.endMicros());
     } else if (operation instanceof Operation.Page page) {
       isDiscarded =
           hasAnswer(

@@ -198,7 +198,9 @@ final class RandomWorkload {
               .distinct()
               .limit(Limits.MAX_RECORD_COUNT)
               .toList();
-      trackOperation(client, client.startSnapshot(moreKeys))
+      Duration maxStaleness =
+          choices.drawChance(0.3) ? RandomObservers.drawStaleness(choices) : null;
+      trackOperation(client, client.startSnapshot(moreKeys, maxStaleness))
           .addCallback(
               records ->
                   counters.increment(
