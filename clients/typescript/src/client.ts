@@ -12,6 +12,7 @@ import {
   waitForBackoff,
 } from "./http.js";
 import { runUnnested } from "./nesting.js";
+import type { StripedCounter } from "./striped-counter.js";
 import { createConflict, Execution, findChangedKey, type Transaction } from "./transaction.js";
 import type {
   ChangeOptions,
@@ -19,6 +20,7 @@ import type {
   ListOptions,
   Outcome,
   ProcedureValue,
+  ReadOptions,
   RecordPage,
   Refusal,
   Snapshot,
@@ -98,8 +100,8 @@ export class QuorateClient {
     this.#http = new Http(options);
     this.#watches = new Watches(
       this.#http,
-      (keys) => this.#fetchSnapshot(keys, this.#computeDeadline()),
-      (keys) => this.#tryFetchSnapshot(keys, this.#computeDeadline()),
+      (keys, readOptions) => this.#fetchSnapshot(keys, this.#computeDeadline(), readOptions),
+      (keys, readOptions) => this.#tryFetchSnapshot(keys, this.#computeDeadline(), readOptions),
     );
     this.#timeoutMs = options.timeoutMs ?? 20_000;
     if (!(this.#timeoutMs > 0 && this.#timeoutMs <= 86_400_000)) {
@@ -107,9 +109,17 @@ export class QuorateClient {
     }
   }
 
-  /** Reads `keys` in one snapshot. */
-  getSnapshot(keys: readonly string[]): Promise<Snapshot> {
-    return this.#readSnapshot(keys, this.#computeDeadline());
+  /** Reads `keys` in one snapshot: up to 64, or 1,024 with `maxStalenessMs`. */
+  getSnapshot(keys: readonly string[], options: ReadOptions = {}): Promise<Snapshot> {
+    return this.#readSnapshot(keys, this.#computeDeadline(), { ...options });
+  }
+
+  /** Reads the sum of `counter` in one snapshot. More than 64 stripes need `maxStalenessMs`. */
+  async getSum(counter: StripedCounter, options: ReadOptions = {}): Promise<bigint> {
+    const target = `sum?counter=${encodeURIComponent(counter.name)}&stripes=${counter.stripeCount}`;
+    const request = this.#http.addStaleness({ method: "GET", target }, options);
+    const answer = await this.#fetchWithRetries<{ sum: string }>(request, this.#computeDeadline());
+    return BigInt(answer.sum);
   }
 
   /**
@@ -407,17 +417,32 @@ export class QuorateClient {
     }
   }
 
-  async #fetchSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {
-    return retryUntil(deadline, () => this.#tryFetchSnapshot(keys, deadline));
+  async #fetchSnapshot(
+    keys: readonly string[],
+    deadline: number,
+    options: ReadOptions = {},
+  ): Promise<Snapshot> {
+    return retryUntil(deadline, () => this.#tryFetchSnapshot(keys, deadline, options));
   }
 
-  async #tryFetchSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {
-    const request = addTimeout(encodeKeyRequest("snapshot", keys), deadline);
+  async #tryFetchSnapshot(
+    keys: readonly string[],
+    deadline: number,
+    options: ReadOptions,
+  ): Promise<Snapshot> {
+    const request = addTimeout(
+      this.#http.addStaleness(encodeKeyRequest("snapshot", keys), options),
+      deadline,
+    );
     return decodeSnapshot(await this.#http.fetchJson<SnapshotJson>(request, deadline));
   }
 
-  async #readSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {
-    const snapshot = await this.#fetchSnapshot(keys, deadline);
+  async #readSnapshot(
+    keys: readonly string[],
+    deadline: number,
+    options: ReadOptions = {},
+  ): Promise<Snapshot> {
+    const snapshot = await this.#fetchSnapshot(keys, deadline, options);
     await this.#watches.recordDeferredRead(snapshot, deadline);
     return snapshot;
   }

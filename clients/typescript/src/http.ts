@@ -1,5 +1,6 @@
 // Requests to the gateway, and their retries.
 
+import type { ReadOptions } from "./types.js";
 import { type HttpRequest, parseJson } from "./wire.js";
 
 export interface ClientOptions {
@@ -142,6 +143,8 @@ export class Http {
   #gatewayIndex = 0;
   /** The clock of the gateway that answered last, minus the monotonic one. */
   #clockOffsetMs?: number;
+  /** An upper bound of the timestamps of all that the client has read or committed. */
+  #observedTimestamp = 0n;
 
   constructor(options: ClientOptions) {
     this.#baseUrls = [options.url].flat().map(parseBaseUrl);
@@ -194,6 +197,22 @@ export class Http {
     }
   }
 
+  /** Notes the timestamp of an answer or an event. A gateway of an earlier release sends none. */
+  recordTimestamp(text: string | null): void {
+    if (text && /^\d{1,19}$/.test(text) && BigInt(text) > this.#observedTimestamp) {
+      this.#observedTimestamp = BigInt(text);
+    }
+  }
+
+  /** Adds the query parameters of a read that starts now, if it may be stale. */
+  addStaleness(request: HttpRequest, { maxStalenessMs }: ReadOptions): HttpRequest {
+    if (maxStalenessMs === undefined) {
+      return request;
+    }
+    const staleness = `max_staleness_ms=${encodeURIComponent(maxStalenessMs)}`;
+    return addParameter(request, `${staleness}&min_timestamp=${this.#observedTimestamp}`);
+  }
+
   #readClock(): number {
     const offsetMs = this.#clockOffsetMs;
     return offsetMs === undefined ? Date.now() : Math.floor(performance.now() + offsetMs);
@@ -234,6 +253,7 @@ export class Http {
     const isPinned = this.#headers.has(GENERATION_HEADER);
     try {
       const response = await fetchTarget(target, init);
+      this.recordTimestamp(response.headers.get("Quorate-Timestamp"));
       const clockMs = Number.parseInt(response.headers.get("Quorate-Clock-Ms") ?? "", 10);
       this.#clockOffsetMs = Number.isNaN(clockMs)
         ? this.#clockOffsetMs

@@ -175,3 +175,12 @@ export interface NodeStatus {
   readonly zone?: string;
   readonly volunteer?: boolean;
 }
+
+export interface ReadOptions {
+  /**
+   * Permits a stale result, which delays no writer and usually takes the gateway one round trip. It
+   * never shows part of a transaction. It has every commit that was acknowledged this long before
+   * the call, and no version below one that this client has read or committed.
+   */
+  readonly maxStalenessMs?: number | undefined;
+}

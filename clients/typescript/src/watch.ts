@@ -1,7 +1,7 @@
 import { addParameter, GatewayError, type Http, isPermanent, waitForBackoff } from "./http.js";
 import { enqueuePoll, reserveStream } from "./stream-slots.js";
 import { waitForNextTask } from "./transaction.js";
-import type { Snapshot, Version } from "./types.js";
+import type { ReadOptions, Snapshot, Version } from "./types.js";
 import {
   decodeSnapshot,
   encodeKeyRequest,
@@ -21,7 +21,7 @@ const MAX_DEFERRAL_MS = 5_000;
 /** While "polling", changes arrive late. While "disconnected", the last snapshot may be stale. */
 export type WatchState = "connected" | "polling" | "disconnected";
 
-export interface WatchOptions {
+export interface WatchOptions extends ReadOptions {
   /** Ends the watch. */
   readonly signal?: AbortSignal;
   /**
@@ -140,7 +140,9 @@ async function* parseSnapshots(
   }
 }
 
-interface OpenWatch {
+type SnapshotReader = (keys: string[], options: ReadOptions) => Promise<Snapshot>;
+
+interface OpenWatch extends ReadOptions {
   /** The highest version of each of the watch's keys that the client has seen. */
   readonly minVersions: Map<string, Version>;
   /** Whether the events in the stream may lack a commit of the client. */
@@ -152,16 +154,12 @@ interface OpenWatch {
 /** The open watches of one client. */
 export class Watches {
   readonly #http: Http;
-  readonly #readSnapshot: (keys: string[]) => Promise<Snapshot>;
-  readonly #tryReadSnapshot: (keys: string[]) => Promise<Snapshot>;
+  readonly #readSnapshot: SnapshotReader;
+  readonly #tryReadSnapshot: SnapshotReader;
   readonly #watches = new Set<OpenWatch>();
 
   /** Neither function records its result here. `tryReadSnapshot` sends only one request. */
-  constructor(
-    http: Http,
-    readSnapshot: (keys: string[]) => Promise<Snapshot>,
-    tryReadSnapshot: (keys: string[]) => Promise<Snapshot>,
-  ) {
+  constructor(http: Http, readSnapshot: SnapshotReader, tryReadSnapshot: SnapshotReader) {
     this.#http = http;
     this.#readSnapshot = readSnapshot;
     this.#tryReadSnapshot = tryReadSnapshot;
@@ -216,7 +214,11 @@ export class Watches {
 
   async *streamSnapshots(keys: string[], options: WatchOptions): AsyncGenerator<Snapshot, void> {
     const minVersions = new Map<string, Version>(keys.map((key) => [key, 0]));
-    const watch: OpenWatch = { minVersions, isOvertaken: false };
+    const watch: OpenWatch = {
+      minVersions,
+      isOvertaken: false,
+      maxStalenessMs: options.maxStalenessMs,
+    };
     this.#watches.add(watch);
     let previous: Snapshot = new Map();
     try {
@@ -245,7 +247,7 @@ export class Watches {
     for (const key of keys) {
       watch.minVersions.set(key, 0);
     }
-    const read = this.#readSnapshot(keys);
+    const read = this.#readSnapshot(keys, watch);
     watch.refresh = Promise.allSettled([read]);
     try {
       return await read;
@@ -285,7 +287,7 @@ export class Watches {
       const polled = await enqueuePoll(this.#http.getBaseUrl().origin, async () => {
         signal?.throwIfAborted();
         watch.isOvertaken = false;
-        return this.#tryReadSnapshot(keys);
+        return this.#tryReadSnapshot(keys, watch);
       });
       const snapshot = await this.#confirmSnapshot(keys, watch, polled, signal);
       if (signal?.aborted) {
@@ -332,9 +334,13 @@ export class Watches {
         timer = setTimeout(disconnect, IDLE_TIMEOUT_MS);
       };
       try {
-        const response = await this.#http.openStream(request, connection.signal);
+        const response = await this.#http.openStream(
+          this.#http.addStaleness(request, options),
+          connection.signal,
+        );
         const states = new StateOrder((state) => connection.signal.aborted || reportState(state));
-        const events = parseSnapshots(readEvents(response, restartTimer), states, (state) => {
+        const data = readEvents(response, restartTimer, (id) => this.#http.recordTimestamp(id));
+        const events = parseSnapshots(data, states, (state) => {
           if (state === "disconnected" && this.#http.leaveGateway(baseUrl)) {
             disconnect();
           } else {

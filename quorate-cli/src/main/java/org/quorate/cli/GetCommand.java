@@ -6,6 +6,7 @@ import java.util.Map;
 import org.quorate.api.VersionedValue;
 import org.quorate.gateway.json.JsonForms;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -17,14 +18,19 @@ import picocli.CommandLine.Parameters;
       "  quorate get --invite network/invite calendar/drill deposit/ada"
     })
 final class GetCommand extends RecordCommand {
-  @Parameters(paramLabel = "KEY", arity = "1..*", description = "Up to 64 keys.")
+  @Parameters(
+      paramLabel = "KEY",
+      arity = "1..*",
+      description = "Up to 64 keys, or 1,024 with --max-staleness.")
   private List<String> keys;
+
+  @Mixin private StalenessOption staleness;
 
   @Override
   public Integer call() throws IOException {
     return runWithRecordClient(
         client -> {
-          Map<String, VersionedValue> records = client.getSnapshot(keys);
+          Map<String, VersionedValue> records = staleness.applyStaleness(client).getSnapshot(keys);
           printResult(
               () -> JsonForms.formatRecords(records), () -> TextForms.formatRecords(records));
           return ExitCodes.SUCCESS;

@@ -62,6 +62,7 @@ public final class QuorateCommand {
           RecoverCommand.class,
           GatewayCommand.class,
           GetCommand.class,
+          SumCommand.class,
           ListCommand.class,
           WatchCommand.class,
           ChangesCommand.class,

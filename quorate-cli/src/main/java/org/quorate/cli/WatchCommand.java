@@ -9,9 +9,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
+import org.quorate.client.RecordClient;
 import org.quorate.client.Watch;
 import org.quorate.gateway.json.JsonForms;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -34,6 +36,8 @@ final class WatchCommand extends RecordCommand {
   @Option(names = "--count", paramLabel = "N", description = "Exit after N snapshots.")
   private long maxSnapshotCount = Long.MAX_VALUE;
 
+  @Mixin private StalenessOption staleness;
+
   private final CompletableFuture<String> stopReason = new CompletableFuture<>();
   private long snapshotCount;
   private boolean hasReportedProblem;
@@ -43,10 +47,11 @@ final class WatchCommand extends RecordCommand {
     checkArgument(maxSnapshotCount > 0, "--count must be positive, got %s", maxSnapshotCount);
     return runWithRecordClient(
         client -> {
+          RecordClient reader = staleness.applyStaleness(client);
           // A watch retries forever, which would hide a wrong invite.
-          client.getSnapshot(keys);
+          reader.getSnapshot(keys);
           var unused = StopSignal.installHandlers(OUTPUT_TIMEOUT).thenAccept(stopReason::complete);
-          Watch watch = client.watch(keys, this::printSnapshot);
+          Watch watch = reader.watch(keys, this::printSnapshot);
           watch.setStateListener(this::reportState);
           watch.addFailureListener(stopReason::completeExceptionally);
           stopReason.join();

@@ -6,6 +6,7 @@ import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -24,6 +25,8 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.IdScope;
+import org.quorate.protocol.ObservedTimestamp;
+import org.quorate.protocol.Staleness;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.RequestFingerprint;
@@ -170,6 +173,22 @@ public final class CallerClients implements AutoCloseable {
                 generations, number -> scope.networkId() + "-" + Long.toUnsignedString(number)));
   }
 
+  /**
+   * Like {@link RecordClient#withMaxStaleness}, for one caller, which has seen no commit above
+   * {@code minTimestamp}. What the other callers of {@code client} have seen does not count.
+   */
+  public static QuorateClient createStaleView(
+      QuorateClient client, Duration maxStaleness, long minTimestamp) {
+    ObservedTimestamp observed = new ObservedTimestamp();
+    observed.raiseTimestamp(minTimestamp);
+    return new QuorateClient(client, Staleness.create(maxStaleness, observed));
+  }
+
+  /** Returns an upper bound of the timestamps of all that {@code client} has read or committed. */
+  public static long getObservedTimestamp(QuorateClient client) {
+    return client.getObservedTimestamp();
+  }
+
   /** Returns how many routes {@code client} had when it last shared some, without waiting. */
   public static int getRouteCount(QuorateClient client) {
     return client.getConnection().getRouteCount();
@@ -251,7 +270,11 @@ public final class CallerClients implements AutoCloseable {
         workers,
         events ->
             UdpSubscription.openSubscription(
-                client.getConnection(), distinctKeys, maxValueBytes, events));
+                client.getConnection(),
+                distinctKeys,
+                client.findStaleness(),
+                maxValueBytes,
+                events));
   }
 
   @Override

@@ -36,6 +36,7 @@ import org.quorate.protocol.Epochs;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.NetworkClock;
+import org.quorate.protocol.ObservedTimestamp;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
@@ -372,6 +373,15 @@ final class ClientConnection {
     }
     checkThread();
     checkCredential();
+  }
+
+  ObservedTimestamp getObserved() {
+    return session.getContext().clock().getObserved();
+  }
+
+  /** Makes the calls of this new connection raise {@code observed}. */
+  void shareObserved(ObservedTimestamp observed) {
+    session.getContext().clock().setObserved(observed);
   }
 
   /** Returns the open watches, which fail with the session. Used on the loop. */

@@ -22,7 +22,9 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
+import org.quorate.protocol.ObservedTimestamp;
 import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.Staleness;
 import org.quorate.protocol.transaction.RequestFingerprint;
 
 /**
@@ -113,9 +115,12 @@ public interface ClientTransport {
   /** Starts {@link RecordClient#getNetworkTime}. */
   CompletableFuture<Instant> startTimeRead(long timeoutMillis);
 
-  /** Starts a snapshot of {@code keys}, which are distinct and valid. */
+  /** Returns the bound of what the transport's calls have read or committed. */
+  ObservedTimestamp getObserved();
+
+  /** Starts a snapshot of {@code keys}, which are distinct and valid. Null means not stale. */
   CompletableFuture<Map<String, VersionedValue>> startSnapshot(
-      List<String> keys, long timeoutMillis);
+      List<String> keys, @Nullable Staleness staleness, long timeoutMillis);
 
   /** Starts {@link RecordClient#listRecords}. */
   CompletableFuture<RecordPage> startPageRead(PageRequest request, long timeoutMillis);
@@ -180,7 +185,8 @@ public interface ClientTransport {
   CompletableFuture<KeyLocation> startLookup(String key, long timeoutMillis);
 
   /** Subscribes to {@code keys}, which are distinct and valid. */
-  Subscription openSubscription(List<String> keys, WatchEvents events);
+  Subscription openSubscription(
+      List<String> keys, @Nullable Staleness staleness, WatchEvents events);
 
   /** See {@link RecordClient#handleNetworkChange}. */
   void handleNetworkChange();

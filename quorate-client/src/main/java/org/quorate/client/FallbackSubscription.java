@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
+import org.quorate.protocol.Staleness;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,7 @@ final class FallbackSubscription implements ClientTransport.Subscription {
 
   private final TransportSelector selector;
   private final List<String> keys;
+  private final @Nullable Staleness staleness;
   private final ClientTransport.WatchEvents events;
   private final Consumer<FallbackSubscription> onClose;
 
@@ -35,10 +37,12 @@ final class FallbackSubscription implements ClientTransport.Subscription {
   FallbackSubscription(
       TransportSelector selector,
       List<String> keys,
+      @Nullable Staleness staleness,
       ClientTransport.WatchEvents events,
       Consumer<FallbackSubscription> onClose) {
     this.selector = selector;
     this.keys = keys;
+    this.staleness = staleness;
     this.events = events;
     this.onClose = onClose;
   }
@@ -57,7 +61,7 @@ final class FallbackSubscription implements ClientTransport.Subscription {
     currentEvents = next;
     source.close();
     try {
-      source = transport.openSubscription(keys, next);
+      source = transport.openSubscription(keys, staleness, next);
     } catch (CredentialException rejection) {
       events.reportFailure(rejection);
     } catch (IllegalStateException exception) {

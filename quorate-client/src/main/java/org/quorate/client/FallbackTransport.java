@@ -25,7 +25,9 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.ObservedTimestamp;
 import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.Staleness;
 import org.quorate.protocol.transaction.MemberRights;
 
 /**
@@ -95,9 +97,15 @@ final class FallbackTransport implements ClientTransport {
   }
 
   @Override
+  public ObservedTimestamp getObserved() {
+    return fallback.getObserved();
+  }
+
+  @Override
   public CompletableFuture<Map<String, VersionedValue>> startSnapshot(
-      List<String> keys, long timeoutMillis) {
-    return startCall((transport, millis) -> transport.startSnapshot(keys, millis), timeoutMillis);
+      List<String> keys, @Nullable Staleness staleness, long timeoutMillis) {
+    return startCall(
+        (transport, millis) -> transport.startSnapshot(keys, staleness, millis), timeoutMillis);
   }
 
   @Override
@@ -214,11 +222,12 @@ final class FallbackTransport implements ClientTransport {
   }
 
   @Override
-  public Subscription openSubscription(List<String> keys, WatchEvents events) {
+  public Subscription openSubscription(
+      List<String> keys, @Nullable Staleness staleness, WatchEvents events) {
     MemberRights.checkReadable(principal, keys);
     Limits.checkWatchCount(subscriptions.size());
     FallbackSubscription subscription =
-        new FallbackSubscription(selector, keys, events, subscriptions::remove);
+        new FallbackSubscription(selector, keys, staleness, events, subscriptions::remove);
     subscriptions.add(subscription);
     subscription.renewSource();
     return subscription;

@@ -21,6 +21,7 @@ import org.quorate.api.VersionedValue;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.StatusCollector;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Staleness;
 
 /**
  * A client of one Quorate network. It coordinates its own transactions and needs only outbound UDP.
@@ -53,6 +54,12 @@ public final class QuorateClient extends TransportClient {
 
   private QuorateClient(QuorateClient original, Duration timeout) {
     super(original, timeout);
+    transport = original.transport;
+    connection = original.connection;
+  }
+
+  QuorateClient(QuorateClient original, Staleness staleness) {
+    super(original, staleness);
     transport = original.transport;
     connection = original.connection;
   }
@@ -91,6 +98,11 @@ public final class QuorateClient extends TransportClient {
     return new QuorateClient(this, timeout);
   }
 
+  @Override
+  public QuorateClient withMaxStaleness(Duration maxStaleness) {
+    return new QuorateClient(this, createStaleness(maxStaleness));
+  }
+
   /**
    * Like {@link #getSnapshot(Collection)}, but returns null in place of downloading more than
    * {@code maxValueBytes} in all. Values of up to 1 KiB need no download.
@@ -100,7 +112,8 @@ public final class QuorateClient extends TransportClient {
     transport.checkRecordAccess();
     Map<String, VersionedValue> records =
         ClientConnection.waitForResult(
-            transport.startSnapshot(checkKeys(keys), maxValueBytes, getTimeoutMillis()));
+            transport.startSnapshot(
+                checkSnapshotKeys(keys), findStaleness(), maxValueBytes, getTimeoutMillis()));
     return records.isEmpty() && !keys.isEmpty() ? null : records;
   }
 

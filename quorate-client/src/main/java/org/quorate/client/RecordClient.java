@@ -22,6 +22,7 @@ import org.quorate.api.KeyLocation;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.RecordPage;
+import org.quorate.api.StripedCounter;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
@@ -80,6 +81,20 @@ import org.quorate.api.VersionedValue;
 public interface RecordClient extends AutoCloseable {
   /** Returns a view of this client with another timeout. Closing either one closes both. */
   RecordClient withTimeout(Duration timeout);
+
+  /**
+   * Returns a view of this client whose snapshots, sums and watches are <em>stale</em>. Such a read
+   * usually takes one round trip, and delays no writer. Its result never shows part of a
+   * transaction. It has every commit that was acknowledged {@code maxStaleness} before the call,
+   * and no version below one that this client has read or committed. Of two unrelated commits
+   * within that time, it may have only the later one. All other calls of the view are unchanged.
+   *
+   * <p>A stale snapshot may have {@link Limits#MAX_STALE_RECORD_COUNT} keys. With a {@link
+   * ClientOptions#stateDirectory}, it also has what earlier clients of that directory have seen.
+   *
+   * @throws IllegalArgumentException if {@code maxStaleness} is negative
+   */
+  RecordClient withMaxStaleness(Duration maxStaleness);
 
   /** Returns how long one call may take. */
   Duration getTimeout();
@@ -216,7 +231,7 @@ public interface RecordClient extends AutoCloseable {
 
   /**
    * Reads {@code keys} in one snapshot, which never shows part of a transaction and is strictly
-   * serializable.
+   * serializable, except in a view from {@link #withMaxStaleness}.
    *
    * @return an entry for each key, in the same order
    * @throws IllegalArgumentException if {@code keys} breaks one of the {@link Limits}
@@ -232,6 +247,17 @@ public interface RecordClient extends AutoCloseable {
   /** Reads one record. See {@link #getSnapshot(Collection)}. */
   default VersionedValue getRecord(String key) {
     return Objects.requireNonNull(getSnapshot(key).get(key));
+  }
+
+  /**
+   * Returns the sum of {@code counter} in one snapshot. More than 64 stripes need {@link
+   * #withMaxStaleness}.
+   *
+   * @throws IllegalArgumentException if a stripe or the sum is not a 64-bit integer
+   * @throws UnavailableException if the timeout expires or the client is closed first
+   */
+  default long getSum(StripedCounter counter) {
+    return counter.computeSum(getSnapshot(counter.listKeys()));
   }
 
   /** Starts {@link #getSnapshot(Collection)}. */

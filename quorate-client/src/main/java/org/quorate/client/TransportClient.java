@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ChangeCursor;
@@ -33,6 +35,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.ChangeLimits;
 import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.Staleness;
 
 /**
  * What every client does whatever its transport: input checks, the outbox, transaction functions
@@ -45,6 +48,10 @@ public abstract class TransportClient implements RecordClient {
   private final @Nullable TransactionOutbox outbox;
   private final UnknownIdResolver unknownIds;
   private final TransactionCalls calls;
+  private final long startNanos;
+
+  /** Null unless this view's snapshots and watches are stale. */
+  private final @Nullable Staleness staleness;
 
   /** Opens the outbox, and closes {@code transport} if that fails. */
   protected TransportClient(ClientTransport transport, ClientOptions options) throws IOException {
@@ -53,7 +60,9 @@ public abstract class TransportClient implements RecordClient {
         options,
         new AsyncCalls(options.maxAsyncCallCount()),
         openOutbox(transport, options),
-        new UnknownIdResolver(transport));
+        new UnknownIdResolver(transport),
+        System.nanoTime(),
+        /* staleness= */ null);
   }
 
   /** Creates a client that prefers UDP, and uses {@code fallback} while no node answers. */
@@ -64,12 +73,24 @@ public abstract class TransportClient implements RecordClient {
 
   /** Creates a view of {@code original} with another timeout. */
   protected TransportClient(TransportClient original, Duration timeout) {
+    this(original, original.options.withTimeout(timeout), original.staleness);
+  }
+
+  /** Creates a view of {@code original} with stale snapshots and watches. */
+  protected TransportClient(TransportClient original, Staleness staleness) {
+    this(original, original.options, staleness);
+  }
+
+  private TransportClient(
+      TransportClient original, ClientOptions options, @Nullable Staleness staleness) {
     this(
         original.transport,
-        original.options.withTimeout(timeout),
+        options,
         original.asyncCalls,
         original.outbox,
-        original.unknownIds);
+        original.unknownIds,
+        original.startNanos,
+        staleness);
   }
 
   private TransportClient(
@@ -77,7 +98,11 @@ public abstract class TransportClient implements RecordClient {
       ClientOptions options,
       AsyncCalls asyncCalls,
       @Nullable TransactionOutbox outbox,
-      UnknownIdResolver unknownIds) {
+      UnknownIdResolver unknownIds,
+      long startNanos,
+      @Nullable Staleness staleness) {
+    this.startNanos = startNanos;
+    this.staleness = staleness;
     this.unknownIds = unknownIds;
     this.transport = transport;
     this.options = options;
@@ -238,15 +263,18 @@ public abstract class TransportClient implements RecordClient {
   @Override
   public final Map<String, VersionedValue> getSnapshot(Collection<String> keys) {
     transport.checkRecordAccess();
-    return ClientConnection.waitForResult(
-        transport.startSnapshot(checkKeys(keys), getTimeoutMillis()));
+    return ClientConnection.waitForResult(startSnapshot(keys));
   }
 
   @Override
   public final CompletableFuture<Map<String, VersionedValue>> getSnapshotAsync(
       Collection<String> keys) {
     transport.checkRecordAccess();
-    return asyncCalls.startCall(() -> transport.startSnapshot(checkKeys(keys), getTimeoutMillis()));
+    return asyncCalls.startCall(() -> startSnapshot(keys));
+  }
+
+  private CompletableFuture<Map<String, VersionedValue>> startSnapshot(Collection<String> keys) {
+    return transport.startSnapshot(checkSnapshotKeys(keys), findStaleness(), getTimeoutMillis());
   }
 
   @Override
@@ -296,7 +324,7 @@ public abstract class TransportClient implements RecordClient {
         AsyncCalls::runInBackground,
         events -> {
           ClientTransport.Subscription subscription =
-              transport.openSubscription(distinctKeys, events);
+              transport.openSubscription(distinctKeys, findStaleness(), events);
           subscription.checkAcceptance(getTimeoutMillis());
           return subscription;
         });
@@ -349,6 +377,27 @@ public abstract class TransportClient implements RecordClient {
     return transport instanceof FallbackTransport both && both.isUsingFallback();
   }
 
+  /** Returns the staleness for a view of this client. */
+  protected final Staleness createStaleness(Duration maxStaleness) {
+    return Staleness.create(maxStaleness, transport.getObserved());
+  }
+
+  /**
+   * Returns the staleness of a read that starts now, or null. What an earlier client of the state
+   * directory has seen had committed before this one started. The factor covers the clocks' rates.
+   */
+  final @Nullable Staleness findStaleness() {
+    if (staleness == null || options.stateDirectory() == null) {
+      return staleness;
+    }
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return new Staleness(Math.min(staleness.maxMillis(), ageMillis / 2), staleness.observed());
+  }
+
+  final long getObservedTimestamp() {
+    return (staleness == null ? transport.getObserved() : staleness.observed()).getTimestamp();
+  }
+
   final ClientOptions getOptions() {
     return options;
   }
@@ -357,9 +406,17 @@ public abstract class TransportClient implements RecordClient {
     return options.timeout().toMillis();
   }
 
+  final ImmutableList<String> checkSnapshotKeys(Collection<String> keys) {
+    return checkKeys(keys, count -> Limits.checkSnapshotSize(count, staleness != null));
+  }
+
   static ImmutableList<String> checkKeys(Collection<String> keys) {
+    return checkKeys(keys, Limits::checkRecordCount);
+  }
+
+  private static ImmutableList<String> checkKeys(Collection<String> keys, IntConsumer countCheck) {
     ImmutableList<String> distinctKeys = ImmutableSet.copyOf(keys).asList();
-    Limits.checkRecordCount(distinctKeys.size());
+    countCheck.accept(distinctKeys.size());
     distinctKeys.forEach(Limits::checkKey);
     return distinctKeys;
   }

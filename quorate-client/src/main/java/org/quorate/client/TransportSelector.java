@@ -79,7 +79,13 @@ final class TransportSelector {
     this.options = options;
     this.onChange = onChange;
     this.hasDisconnectedWatch = hasDisconnectedWatch;
-    udp = new UdpTransport(new ClientConnection(invite, options, pathProbes));
+    udp = openUdp(invite);
+  }
+
+  private UdpTransport openUdp(Invite invite) throws IOException {
+    ClientConnection connection = new ClientConnection(invite, options, pathProbes);
+    connection.shareObserved(fallback.getObserved());
+    return new UdpTransport(connection);
   }
 
   void startSelection() {
@@ -310,7 +316,7 @@ final class TransportSelector {
     }
     ClientConnection previous = udp.getConnection();
     try {
-      udp = new UdpTransport(new ClientConnection(previous.getInvite(), options, pathProbes));
+      udp = openUdp(previous.getInvite());
     } catch (IOException | UncheckedIOException exception) {
       LOGGER.warn("Could not open a UDP socket: {}", exception.toString());
       return;

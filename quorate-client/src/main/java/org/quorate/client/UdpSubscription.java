@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
+import org.quorate.protocol.Staleness;
 import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.transaction.watch.KeyWatch;
 
@@ -20,6 +22,7 @@ final class UdpSubscription implements ClientTransport.Subscription {
   static UdpSubscription openSubscription(
       ClientConnection connection,
       List<String> keys,
+      @Nullable Staleness staleness,
       int maxValueBytes,
       ClientTransport.WatchEvents events) {
     CompletableFuture<Optional<UdpSubscription>> subscription =
@@ -28,7 +31,8 @@ final class UdpSubscription implements ClientTransport.Subscription {
             (session, callback) ->
                 callback.accept(
                     Optional.of(
-                        new UdpSubscription(connection, session, keys, maxValueBytes, events))));
+                        new UdpSubscription(
+                            connection, session, keys, staleness, maxValueBytes, events))));
     return ClientConnection.waitForResult(subscription)
         .orElseThrow(ClientConnection::createClosedError);
   }
@@ -37,6 +41,7 @@ final class UdpSubscription implements ClientTransport.Subscription {
       ClientConnection connection,
       ClientSession session,
       List<String> keys,
+      @Nullable Staleness staleness,
       int maxValueBytes,
       ClientTransport.WatchEvents events) {
     this.connection = connection;
@@ -44,6 +49,7 @@ final class UdpSubscription implements ClientTransport.Subscription {
     keyWatch =
         session.startWatch(
             keys,
+            staleness,
             new KeyWatch.Listener() {
               @Override
               public void handleSnapshot(Map<String, VersionedValue> records, Runnable onConsumed) {

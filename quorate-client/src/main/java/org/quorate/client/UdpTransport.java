@@ -1,5 +1,6 @@
 package org.quorate.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.ChangeCursor;
 import org.quorate.api.ChangePage;
 import org.quorate.api.KeyLocation;
+import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
@@ -23,7 +25,9 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.CursorRanges;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.ObservedTimestamp;
 import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.Staleness;
 import org.quorate.protocol.bulk.ChangePageRead;
 import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.routing.ShardRoute;
@@ -114,14 +118,19 @@ final class UdpTransport implements ClientTransport {
   }
 
   @Override
+  public ObservedTimestamp getObserved() {
+    return connection.getObserved();
+  }
+
+  @Override
   public CompletableFuture<Map<String, VersionedValue>> startSnapshot(
-      List<String> keys, long timeoutMillis) {
-    return startSnapshot(keys, Integer.MAX_VALUE, timeoutMillis);
+      List<String> keys, @Nullable Staleness staleness, long timeoutMillis) {
+    return startSnapshot(keys, staleness, Limits.MAX_SNAPSHOT_BYTES, timeoutMillis);
   }
 
   /** The snapshot has no records if its downloads would exceed {@code maxValueBytes}. */
   CompletableFuture<Map<String, VersionedValue>> startSnapshot(
-      List<String> keys, int maxValueBytes, long timeoutMillis) {
+      List<String> keys, @Nullable Staleness staleness, int maxValueBytes, long timeoutMillis) {
     AtomicInteger retryCount = new AtomicInteger();
     CompletableFuture<Optional<Map<String, VersionedValue>>> pendingRecords =
         connection.startOptionalOperation(
@@ -130,13 +139,22 @@ final class UdpTransport implements ClientTransport {
                 session
                     .getCoordinator()
                     .readSnapshot(
-                        keys, null, maxValueBytes, timeoutMillis, retryCount::set, callback));
+                        keys,
+                        staleness,
+                        Math.min(maxValueBytes, Limits.MAX_SNAPSHOT_BYTES),
+                        timeoutMillis,
+                        retryCount::set,
+                        callback));
     return pendingRecords.thenApply(
         result -> {
           Map<String, VersionedValue> records =
               result.orElseThrow(
                   () ->
                       createUnavailableError(describeReadFailure(retryCount.get()), timeoutMillis));
+          checkArgument(
+              !records.isEmpty() || keys.isEmpty() || maxValueBytes < Limits.MAX_SNAPSHOT_BYTES,
+              "the snapshot's values exceed the limit of %s bytes",
+              Limits.MAX_SNAPSHOT_BYTES);
           return records.isEmpty()
               ? records
               : Maps.toMap(keys, key -> requireNonNull(records.get(key)));
@@ -316,8 +334,9 @@ final class UdpTransport implements ClientTransport {
   }
 
   @Override
-  public Subscription openSubscription(List<String> keys, WatchEvents events) {
-    return UdpSubscription.openSubscription(connection, keys, Integer.MAX_VALUE, events);
+  public Subscription openSubscription(
+      List<String> keys, @Nullable Staleness staleness, WatchEvents events) {
+    return UdpSubscription.openSubscription(connection, keys, staleness, Integer.MAX_VALUE, events);
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.RecordPage;
 import org.quorate.api.RefusalReason;
+import org.quorate.api.StripedCounter;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -89,9 +90,24 @@ final class ApiEndpoints {
   }
 
   void readSnapshot(Exchange exchange, QuorateClient client) throws IOException {
-    List<String> keys = readKeys(exchange, TIMEOUT, TRANSACTION, CALL_TAG, HOLD, LOCK_HOLDER);
+    List<String> keys =
+        readKeys(
+            exchange,
+            TIMEOUT,
+            TRANSACTION,
+            CALL_TAG,
+            HOLD,
+            LOCK_HOLDER,
+            StaleReads.MAX_STALENESS,
+            StaleReads.MIN_TIMESTAMP);
     checkLockHolder(exchange);
-    QuorateClient timedClient = applyTimeout(exchange, client);
+    checkArgument(
+        exchange.findParameter(TRANSACTION) == null
+            || exchange.findParameter(StaleReads.MAX_STALENESS) == null,
+        "%s excludes %s",
+        TRANSACTION,
+        StaleReads.MAX_STALENESS);
+    QuorateClient timedClient = applyTimeout(exchange, StaleReads.applyStaleness(exchange, client));
     if (!sendLockedRecords(exchange, timedClient, keys)) {
       snapshots.readSnapshot(
           timedClient,
@@ -100,6 +116,22 @@ final class ApiEndpoints {
               exchange.sendResponse(
                   200, Exchange.JSON_TYPE, output -> JsonForms.writeRecords(output, records)));
     }
+  }
+
+  void readSum(Exchange exchange, QuorateClient client) throws IOException {
+    exchange.parseQuery(
+        "counter", "stripes", TIMEOUT, StaleReads.MAX_STALENESS, StaleReads.MIN_TIMESTAMP);
+    String name = exchange.findParameter("counter");
+    Long stripeCount = findNumber(exchange, "stripes", Limits.MAX_STALE_RECORD_COUNT);
+    if (name == null || stripeCount == null) {
+      throw new IllegalArgumentException(
+          "expected the query parameters \"counter\" and \"stripes\"");
+    }
+    StripedCounter counter = new StripedCounter(name, stripeCount.intValue());
+    snapshots.readSnapshot(
+        applyTimeout(exchange, StaleReads.applyStaleness(exchange, client)),
+        counter.listKeys(),
+        records -> exchange.sendJson(200, JsonForms.formatSum(counter.computeSum(records))));
   }
 
   /** Here the request would wait for the locks of its own function, and rivals would pass it. */

@@ -85,6 +85,7 @@ public final class Gateway implements AutoCloseable {
       addApiRoute(method, "/v1/snapshot", api::readSnapshot);
       router.addRoute(method, "/v1/watch", selectClient(watchLimit, watches));
     }
+    addApiRoute("GET", "/v1/sum", api::readSum);
     addApiRoute("GET", "/v1/list", api::listRecords);
     addApiRoute("POST", "/v1/changes", api::readChanges);
     addApiRoute("GET", "/v1/time", api::readTime);
@@ -148,6 +149,7 @@ public final class Gateway implements AutoCloseable {
     CallerPool.ClientEndpoint clockedEndpoint =
         (exchange, selectedClient) -> {
           exchange.setClock(() -> DeadlineClock.findMillis(selectedClient));
+          exchange.setTimestamp(() -> CallerClients.getObservedTimestamp(selectedClient));
           endpoint.handleRequest(exchange, selectedClient);
         };
     router.addRoute(method, template, selectClient(requestLimit, clockedEndpoint));

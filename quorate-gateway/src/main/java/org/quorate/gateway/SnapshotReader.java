@@ -64,8 +64,13 @@ final class SnapshotReader {
   static Map<String, VersionedValue> readSnapshot(
       QuorateClient client, List<String> keys, MemoryBudget.Reservation reservation) {
     long startNanos = System.nanoTime();
+
+    if (keys.size() > Limits.MAX_RECORD_COUNT) {
+      // This covers the most values that need no download, which the next call does not limit.
+      reservation.setSize(FIRST_RESERVATION_BYTES, Duration.ZERO);
+    }
     Map<String, VersionedValue> records = client.findSmallSnapshot(keys, MAX_UNRESERVED_BYTES);
-    int maxBytes = keys.size() * Limits.MAX_VALUE_BYTES;
+    int maxBytes = Math.min(keys.size() * Limits.MAX_VALUE_BYTES, Limits.MAX_SNAPSHOT_BYTES);
     for (int limit = Math.min(FIRST_RESERVATION_BYTES, maxBytes);
         records == null;
         limit = maxBytes) {

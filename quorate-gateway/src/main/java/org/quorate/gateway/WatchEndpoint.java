@@ -52,10 +52,16 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
 
   @Override
   public void handleRequest(Exchange exchange, QuorateClient client) throws IOException {
-    List<String> keys = ApiEndpoints.readKeys(exchange, STATES);
+    List<String> keys =
+        ApiEndpoints.readKeys(exchange, STATES, StaleReads.MAX_STALENESS, StaleReads.MIN_TIMESTAMP);
     WatchStream stream =
         new WatchStream(
-            resources, exchange, client, keys, exchange.getFlag(STATES), guard.hasInvite(exchange));
+            resources,
+            exchange,
+            StaleReads.applyStaleness(exchange, client),
+            keys,
+            exchange.getFlag(STATES),
+            guard.hasInvite(exchange));
     MemoryBudget.Reservation reservation = watchBudget.createReservation();
     streams.add(stream);
     try {

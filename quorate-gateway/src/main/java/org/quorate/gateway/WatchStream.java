@@ -305,7 +305,10 @@ final class WatchStream {
       return pollEvent();
     }
     sentDigest = digest;
-    return new SnapshotChunks("data: ", snapshot.records(), "\n\n");
+    return new SnapshotChunks(
+        "id: " + CallerClients.getObservedTimestamp(client) + "\ndata: ",
+        snapshot.records(),
+        "\n\n");
   }
 
   /**

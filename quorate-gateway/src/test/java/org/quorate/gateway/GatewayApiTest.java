@@ -252,7 +252,8 @@ class GatewayApiTest {
 
     assertThat(gateway.sendGet("/v1/snapshot?" + query).parseJson().get("records")).hasSize(64);
     assertThat(gateway.sendGet("/v1/snapshot?key=a&" + query).getField("/message"))
-        .isEqualTo("request has 65 records; the limit is 64");
+        .isEqualTo(
+            "request has 65 records; the limit is 64, or 1024 for a snapshot with a maximum staleness");
   }
 
   @ParameterizedTest

@@ -43,7 +43,7 @@ public final class NetworkClock {
   private long horizonOffsetMillis;
   private long timestampBoundOffsetMillis;
   private long commitFloor;
-  private ObservedTimestamp observed = new ObservedTimestamp();
+  private volatile ObservedTimestamp observed = new ObservedTimestamp();
 
   /** Creates a clock that follows the wall clock until it has a sample. */
   public NetworkClock(Scheduler scheduler) {
@@ -183,12 +183,12 @@ public final class NetworkClock {
     }
   }
 
-  /** Returns the bound of what this peer's calls have read or committed. */
+  /** Returns the bound of what this peer's calls have read or committed. Thread-safe. */
   public ObservedTimestamp getObserved() {
     return observed;
   }
 
-  /** Makes this peer share that bound with the other sessions of its client. */
+  /** Makes this peer share that bound with the other sessions of its client. Thread-safe. */
   public void setObserved(ObservedTimestamp observed) {
     this.observed = observed;
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
@@ -52,6 +53,7 @@ public final class Exchange {
   private final Semaphore bodyBudget;
   private final Fields parameters = new Fields(/* caseSensitive= */ true);
   private Supplier<@Nullable Long> clock = () -> null;
+  private @Nullable LongSupplier timestamp;
   private int bufferedBodyBytes;
   private @Nullable ResponseStream stream;
 
@@ -84,6 +86,11 @@ public final class Exchange {
   /** Makes the response report the milliseconds of {@code clock}, unless they are null. */
   public void setClock(Supplier<@Nullable Long> clock) {
     this.clock = clock;
+  }
+
+  /** Makes the response report {@code timestamp}, which bounds the commits that it reveals. */
+  public void setTimestamp(LongSupplier timestamp) {
+    this.timestamp = timestamp;
   }
 
   /** Parses the query, and rejects any parameter that is not in {@code allowedNames}. */
@@ -185,6 +192,9 @@ public final class Exchange {
     Long clockMillis = clock.get();
     if (clockMillis != null) {
       setHeader("Quorate-Clock-Ms", clockMillis.toString());
+    }
+    if (timestamp != null) {
+      setHeader("Quorate-Timestamp", Long.toString(timestamp.getAsLong()));
     }
     deadlines.startDeadline(request.getConnectionMetaData().getConnection());
     ChunkedOutput output = new ChunkedOutput();

@@ -279,6 +279,13 @@ public final class JsonForms {
             error.getRemoteWireVersion()));
   }
 
+  /**
+   * Returns {@code {"sum": "12"}}. Like a record's value it is a string, which no parser rounds.
+   */
+  public static String formatSum(long sum) {
+    return formatFields(Map.of("sum", Long.toString(sum)));
+  }
+
   /** Returns an object of strings, numbers, booleans and lists of strings. */
   public static String formatFields(Map<String, ?> fields) {
     return formatObject(

@@ -9,6 +9,7 @@ import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.TransactionFunction;
 import org.quorate.client.TransportClient;
+import org.quorate.protocol.Staleness;
 
 /**
  * A client that works like {@link QuorateClient} while nodes answer over UDP, and otherwise like
@@ -31,6 +32,10 @@ public final class FallbackClient extends TransportClient {
 
   private FallbackClient(FallbackClient original, Duration timeout) {
     super(original, timeout);
+  }
+
+  private FallbackClient(FallbackClient original, Staleness staleness) {
+    super(original, staleness);
   }
 
   /**
@@ -61,5 +66,10 @@ public final class FallbackClient extends TransportClient {
   @Override
   public FallbackClient withTimeout(Duration timeout) {
     return new FallbackClient(this, timeout);
+  }
+
+  @Override
+  public FallbackClient withMaxStaleness(Duration maxStaleness) {
+    return new FallbackClient(this, createStaleness(maxStaleness));
   }
 }

@@ -220,6 +220,7 @@ final class GatewayCall<T> {
           public void onResponse(Call unused, Response response) {
             try (response) {
               gateways.recordClock(response);
+              gateways.recordTimestamp(response.header("Quorate-Timestamp"));
               T answer =
                   decodeResponse(ObservedBodies.observeResponse(response, onBytes, () -> {}));
               gateways.recordAnswer(index);

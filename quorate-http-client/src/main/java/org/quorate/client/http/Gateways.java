@@ -29,6 +29,7 @@ import okhttp3.Request;
 import okhttp3.RequestBody;
 import okhttp3.Response;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.ObservedTimestamp;
 
 /** A client's gateways, its connections to them, and the credential that they get. Thread-safe. */
 final class Gateways {
@@ -60,6 +61,8 @@ final class Gateways {
   private volatile long clockOffsetMillis = System.currentTimeMillis() - getMonotonicMillis();
 
   private volatile boolean hasClock;
+
+  private final ObservedTimestamp observed = new ObservedTimestamp();
 
   /** Describes the latest transient error response since the latest answer. */
   private volatile @Nullable String latestError;
@@ -120,6 +123,18 @@ final class Gateways {
         "gateway URL %s must use https, because each request has the invite; http is only for loopback",
         gateway);
     return url.newBuilder().addPathSegments("v1/").build();
+  }
+
+  ObservedTimestamp getObserved() {
+    return observed;
+  }
+
+  /** Notes the timestamp of an answer or an event. A gateway of an earlier release sends none. */
+  void recordTimestamp(@Nullable String text) {
+    Long timestamp = Longs.tryParse(String.valueOf(text));
+    if (timestamp != null) {
+      observed.raiseTimestamp(timestamp);
+    }
   }
 
   OkHttpClient getHttp() {

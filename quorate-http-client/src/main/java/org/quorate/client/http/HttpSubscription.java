@@ -22,6 +22,7 @@ import org.quorate.api.CredentialException;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
 import org.quorate.client.ClientTransport;
+import org.quorate.protocol.Staleness;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,7 @@ final class HttpSubscription implements ClientTransport.Subscription {
   private final HttpWatches watches;
   private final HttpWatches.Floor floor;
   private final List<String> keys;
+  private final @Nullable Staleness staleness;
   private final ClientTransport.WatchEvents events;
 
   /** Opens after the first response or failure. */
@@ -68,11 +70,13 @@ final class HttpSubscription implements ClientTransport.Subscription {
       Gateways gateways,
       HttpWatches watches,
       List<String> keys,
+      @Nullable Staleness staleness,
       ClientTransport.WatchEvents events) {
     this.transport = transport;
     this.gateways = gateways;
     this.watches = watches;
     this.keys = keys;
+    this.staleness = staleness;
     this.events = events;
     floor = watches.addWatch(keys);
     Gateways.WORKERS.execute(this::readStreams);
@@ -108,9 +112,10 @@ final class HttpSubscription implements ClientTransport.Subscription {
   }
 
   private void readStreams() {
-    GatewayRequest request =
-        new GatewayRequest("POST", "watch?states=true", ApiJson.encodeKeys(keys));
+    byte[] body = ApiJson.encodeKeys(keys);
     for (int index = gateways.getPreferredIndex(); ; index = (index + 1) % gateways.getCount()) {
+      String query = staleness == null ? "" : "&" + HttpTransport.formatStaleness(staleness);
+      GatewayRequest request = new GatewayRequest("POST", "watch?states=true" + query, body);
       OkHttpClient http =
           gateways
               .getHttp()
@@ -194,7 +199,7 @@ final class HttpSubscription implements ClientTransport.Subscription {
           floor.delayCommits();
         }
         floor.resetVersions();
-        records = transport.fetchRecords(keys, READ_TIMEOUT_MILLIS);
+        records = transport.fetchRecords(keys, staleness, READ_TIMEOUT_MILLIS);
       }
     } catch (RuntimeException exception) {
       // The next connection reports the cause, or starts with a snapshot.
@@ -218,6 +223,7 @@ final class HttpSubscription implements ClientTransport.Subscription {
         EventSource source, @Nullable String id, @Nullable String type, String data) {
       try {
         if (type == null) {
+          gateways.recordTimestamp(id);
           if (pendingRecords.getAndSet(ApiJson.decodeRecords(JsonObject.parseObject(data), keys))
               == null) {
             events.offerSnapshot(HttpSubscription.this::deliverSnapshot);

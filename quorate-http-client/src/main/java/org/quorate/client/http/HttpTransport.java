@@ -30,7 +30,9 @@ import org.quorate.client.ClientOptions;
 import org.quorate.client.ClientTransport;
 import org.quorate.client.Submission;
 import org.quorate.client.TimingRecorder;
+import org.quorate.protocol.ObservedTimestamp;
 import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.Staleness;
 
 /** Carries a client's calls over version 1 of the HTTP API. */
 final class HttpTransport implements ClientTransport {
@@ -79,23 +81,38 @@ final class HttpTransport implements ClientTransport {
   }
 
   @Override
-  public CompletableFuture<Map<String, VersionedValue>> startSnapshot(
-      List<String> keys, long timeoutMillis) {
-    return runInBackground(
-        () -> keys.isEmpty() ? ImmutableMap.of() : readSnapshot(keys, timeoutMillis));
+  public ObservedTimestamp getObserved() {
+    return gateways.getObserved();
   }
 
-  private Map<String, VersionedValue> readSnapshot(List<String> keys, long timeoutMillis) {
+  /** Returns the query parameters of a read that starts now with {@code staleness}. */
+  static String formatStaleness(Staleness staleness) {
+    return "max_staleness_ms="
+        + staleness.maxMillis()
+        + "&min_timestamp="
+        + staleness.observed().getTimestamp();
+  }
+
+  @Override
+  public CompletableFuture<Map<String, VersionedValue>> startSnapshot(
+      List<String> keys, @Nullable Staleness staleness, long timeoutMillis) {
+    return runInBackground(
+        () -> keys.isEmpty() ? ImmutableMap.of() : readSnapshot(keys, staleness, timeoutMillis));
+  }
+
+  private Map<String, VersionedValue> readSnapshot(
+      List<String> keys, @Nullable Staleness staleness, long timeoutMillis) {
     CallDeadline deadline = new CallDeadline(timeoutMillis);
-    Map<String, VersionedValue> records = fetchRecords(keys, timeoutMillis);
+    Map<String, VersionedValue> records = fetchRecords(keys, staleness, timeoutMillis);
     watches.observeRead(records, deadline.getRemainingMillis());
     return records;
   }
 
   /** Reads a snapshot, of which the caller has to tell the watches. */
-  Map<String, VersionedValue> fetchRecords(List<String> keys, long timeoutMillis) {
-    return fetchSnapshot(keys, /* query= */ "", new CallAffinity(gateways), timeoutMillis)
-        .records();
+  Map<String, VersionedValue> fetchRecords(
+      List<String> keys, @Nullable Staleness staleness, long timeoutMillis) {
+    String query = staleness == null ? "" : "?" + formatStaleness(staleness);
+    return fetchSnapshot(keys, query, new CallAffinity(gateways), timeoutMillis).records();
   }
 
   /** Like {@link #fetchRecords}, as one of several requests of a call. */
@@ -263,8 +280,9 @@ final class HttpTransport implements ClientTransport {
   }
 
   @Override
-  public Subscription openSubscription(List<String> keys, WatchEvents events) {
-    return new HttpSubscription(this, gateways, watches, keys, events);
+  public Subscription openSubscription(
+      List<String> keys, @Nullable Staleness staleness, WatchEvents events) {
+    return new HttpSubscription(this, gateways, watches, keys, staleness, events);
   }
 
   @Override

@@ -8,6 +8,7 @@ import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.TransportClient;
 import org.quorate.client.UnavailableException;
+import org.quorate.protocol.Staleness;
 
 /**
  * A client of a network's gateways. It uses only version 1 of the HTTP API, so it works with every
@@ -42,6 +43,10 @@ public final class QuorateHttpClient extends TransportClient {
     super(original, timeout);
   }
 
+  private QuorateHttpClient(QuorateHttpClient original, Staleness staleness) {
+    super(original, staleness);
+  }
+
   /**
    * Connects with {@link ClientOptions#DEFAULT}. See {@link #connect(List, String, ClientOptions)}.
    */
@@ -67,5 +72,10 @@ public final class QuorateHttpClient extends TransportClient {
   @Override
   public QuorateHttpClient withTimeout(Duration timeout) {
     return new QuorateHttpClient(this, timeout);
+  }
+
+  @Override
+  public QuorateHttpClient withMaxStaleness(Duration maxStaleness) {
+    return new QuorateHttpClient(this, createStaleness(maxStaleness));
   }
 }

@@ -10,6 +10,7 @@ import org.quorate.protocol.IdScope;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Staleness;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.BootstrapResolver;
@@ -20,7 +21,6 @@ import org.quorate.protocol.rpc.RouteRequester;
 import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.MessageHandler;
-import org.quorate.protocol.transaction.read.Staleness;
 import org.quorate.protocol.transaction.watch.KeyWatch;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
@@ -154,7 +154,7 @@ public final class ClientSession implements MessageHandler {
   public @Nullable Staleness createStaleness(@Nullable Duration maxStaleness) {
     return maxStaleness == null
         ? null
-        : new Staleness(maxStaleness.toMillis(), context.clock().getObserved());
+        : Staleness.create(maxStaleness, context.clock().getObserved());
   }
 
   /** Renews every watch now, as is due after a sleep or a change of address. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,7 @@ class HistoryFileTest {
             .build());
     call.finishWithResult(new TransactionResult.Refused(ID, RefusalReason.GUARD, ""));
     recorder.recordSnapshot(7, 0, createRecord("ledger/1", 1, "\u20ac"));
+    recorder.recordSnapshot(7, 0, Duration.ofSeconds(5), createRecord("a", 1, "1"));
     recorder.recordPage(1, 0, new PageRequest("a/~/", 1, null), new RecordPage(Map.of(), "00"));
     recorder.recordOperation(
         new Operation.Changes(1, 0, 1, List.of("a"), List.of(HashedKeys.formatHash("d")), true));

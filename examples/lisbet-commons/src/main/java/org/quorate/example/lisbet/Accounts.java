@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.quorate.api.Invite;
 import org.quorate.api.Permission;
+import org.quorate.api.StripedCounter;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.Codec;
 import org.quorate.client.CredentialIssuer;
@@ -24,6 +25,9 @@ import org.quorate.client.Transaction;
  */
 final class Accounts {
   static final int LEDGER_PAGE_SIZE = 100;
+
+  /** Every booking pays into it. Members may credit this prefix, and no name has an underscore. */
+  static final StripedCounter FEES = new StripedCounter("deposit/_fees", 16);
 
   /** A member's record and available balance, from one snapshot. */
   record Account(Member member, long balance) {
@@ -123,6 +127,11 @@ final class Accounts {
     return Optional.ofNullable(
             Member.CODEC.decodeRecord(requireNonNull(records.get(getMemberKey(name)))))
         .map(member -> new Account(member, balance == null ? 0 : balance));
+  }
+
+  /** Returns the fees so far. A stale snapshot delays no booking. */
+  static long readFees(RecordClient client) {
+    return client.withMaxStaleness(Duration.ofSeconds(5)).getSum(FEES);
   }
 
   /** Returns up to 100 entries, oldest first. */

@@ -121,6 +121,9 @@ public final class Demo {
     commitTransaction(transaction -> Commons.returnItem(transaction, winner, /* damageFee= */ 5));
 
     MEMBER_NAMES.forEach(this::printAccount);
+    long fees = Accounts.readFees(client);
+    System.out.println("\nThe bookings have paid " + fees + " in fees.");
+    checkState(fees >= 3, "expected the fees of at least 3 bookings, got " + fees);
   }
 
   private void expectForbidden(String name, TransactionFunction function) throws IOException {

@@ -18,6 +18,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.Staleness;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
@@ -195,7 +196,12 @@ public final class OrderedRead {
       read.start(minTimestamp);
       return;
     }
-    long timestamp = Math.max(minTimestamp, staleness.chooseTimestamp(context));
+    long timestamp =
+        Math.max(
+            minTimestamp,
+            staleness.chooseTimestamp(
+                context.clock().getTimestamp(),
+                context.requester().getRoundTrip().getMeanMillis()));
     for (long reportedTimestamp : reportedTimestamps.values()) {
       timestamp = Math.max(timestamp, reportedTimestamp);
     }

@@ -20,6 +20,7 @@ import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Staleness;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
@@ -27,7 +28,6 @@ import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.read.OrderedRead;
-import org.quorate.protocol.transaction.read.Staleness;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
@@ -104,6 +104,7 @@ public final class KeyWatch {
   private long stateChangeMillis;
   private @Nullable SubscriptionCall subscriptionCall;
   private Timer renewalTimer = Timer.NONE;
+  private @Nullable Staleness staleness;
 
   /** Set during the delay that follows a failure. */
   private @Nullable Timer retryTimer;
@@ -164,6 +165,7 @@ public final class KeyWatch {
 
   /** Permits stale snapshots. Call it before {@link #start}. */
   public void setStaleness(@Nullable Staleness staleness) {
+    this.staleness = staleness;
     read.setStaleness(staleness);
   }
 
@@ -311,6 +313,10 @@ public final class KeyWatch {
       return;
     }
     Map<ByteString, Record> next = snapshot.isEmpty() ? describeReportedVersions() : snapshot;
+    if (staleness != null) {
+      // The read that fetches omitted values has to include the reported commits.
+      staleness.observed().observeRecords(next.values());
+    }
     isReplaced |= origins.values().removeIf(context.routes()::isReplaced);
     isReplaced |= state == WatchState.DISCONNECTED;
     snapshot.keySet().forEach(key -> origins.put(key, read.getOrigin(key)));

@@ -397,6 +397,58 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsStaleSnapshotThatMissesOlderCommit() {
+    history
+        .addCreation(1, 1, 2, COMMITTED, "x")
+        .addOperation(createStaleSnapshot(77, 6, X0))
+        .assertValid();
+    history.addOperation(createStaleSnapshot(77, 8, X0)).assertViolations(Rule.STALE_READ);
+  }
+
+  @Test
+  void reportsStaleSnapshotBelowEarlierReadOfItsClient() {
+    history
+        .addCreation(1, 1, 2, COMMITTED, "x")
+        .addClientSnapshot(77, 2, 3, X1)
+        .addOperation(createStaleSnapshot(78, 4, X0))
+        .assertValid();
+    history.addOperation(createStaleSnapshot(77, 4, X0)).assertViolations(Rule.VERSION_DECREASED);
+  }
+
+  @Test
+  void reportsStaleSnapshotThatMissesAdditionOfItsClient() {
+    history
+        .addBlindCall(1, 1, 2, COMMITTED, HistoryBuilder.createAdd("x", 1))
+        .addBlindCall(2, 1, 2, COMMITTED, HistoryBuilder.createAdd("x", 1))
+        .addOperation(createStaleSnapshot(77, 4, X0))
+        .assertValid();
+    history.addOperation(createStaleSnapshot(100, 4, X0)).assertViolations(Rule.STALE_READ);
+  }
+
+  @Test
+  void reportsStaleSnapshotWithHalfOfCommitButNotWithLaterOfTwo() {
+    Read laterRead = createRead("z", 1, "t2");
+    history
+        .addCreation(1, 1, 2, COMMITTED, "x", "y")
+        .addCreation(2, 3, 4, COMMITTED, "z")
+        .addOperation(createStaleSnapshot(77, 5, X0, Y0, laterRead))
+        .assertValid();
+    history.addOperation(createStaleSnapshot(78, 5, X1, Y0)).assertViolations(Rule.NON_ATOMIC_READ);
+  }
+
+  /** Returns a snapshot with a staleness of 5 s. */
+  private static Operation createStaleSnapshot(long client, int second, Read... reads) {
+    long micros = HistoryBuilder.toMicros(second);
+    return new Operation.StaleSnapshot(
+        client,
+        micros,
+        micros + 1,
+        HistoryBuilder.toMicros(5),
+        /* watchEvent= */ false,
+        List.of(reads));
+  }
+
+  @Test
   void reportsRerunThatMissesCommitAcknowledgedBeforeIt() {
     long rerunMicros = HistoryBuilder.toMicros(3);
     history
