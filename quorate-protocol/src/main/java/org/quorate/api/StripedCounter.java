@@ -15,7 +15,7 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * <pre>{@code
  * StripedCounter fees = new StripedCounter("fees", 64);
- * client.runTransaction(*     transaction -> transaction.add(fees.pickKey(), 1, Long.MIN_VALUE, Long.MAX_VALUE));
+ * client.runTransaction(transaction -> transaction.add(fees.pickKey(), 1));
  * long total = client.withMaxStaleness(Duration.ofSeconds(5)).getSum(fees);
  * }</pre>
  *

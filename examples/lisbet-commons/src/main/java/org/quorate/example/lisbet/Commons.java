@@ -37,7 +37,7 @@ final class Commons {
     Accounts.declineIfNegative(transaction, "fee", price.fee());
     Accounts.declineIfNegative(transaction, "deposit", price.deposit());
     Accounts.declareBalanceChange(transaction, booking.member());
-    transaction.add(Accounts.FEES.pickKey(), price.fee(), Long.MIN_VALUE, Long.MAX_VALUE);
+    transaction.add(Accounts.FEES.pickKey(), price.fee());
     reserveSlot(transaction, booking, /* expiry= */ null);
     transaction.put(Accounts.getIndexKey(booking), booking.toString());
     Accounts.debitBalance(transaction, booking, Math.addExact(price.deposit(), price.fee()));
