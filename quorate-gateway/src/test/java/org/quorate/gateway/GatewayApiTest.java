@@ -1,6 +1,5 @@
 package org.quorate.gateway;
 
-import org.eclipse.jetty.io.Content;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.gateway.TestGateway.waitUntil;
