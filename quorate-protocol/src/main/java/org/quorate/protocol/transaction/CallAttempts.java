@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.transaction.commit.Attempt;
@@ -199,6 +200,10 @@ final class CallAttempts {
     if (openAttempt != null) {
       openAttempt.close();
     }
+  }
+
+  ByteString getReceiptKey() {
+    return Keys.getReceiptKey(ByteString.copyFrom(id.toByteArray()));
   }
 
   IdRenewal getRenewal() {

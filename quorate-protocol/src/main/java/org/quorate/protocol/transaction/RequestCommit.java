@@ -15,6 +15,7 @@ import org.quorate.api.Limits;
 import org.quorate.api.Principal;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.Credits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
@@ -53,6 +54,9 @@ final class RequestCommit {
    */
   private final boolean locksExpectedKeys;
 
+  /** The same for a request with a credit, if its receipt needs a round of its own. */
+  private final boolean locksCredits;
+
   // The latest upload, which a retry with the same values reuses if no attempt has used it.
   private Map<ByteString, ByteString> uploadedValues = ImmutableMap.of();
   private Map<ByteString, ValueReference> references = ImmutableMap.of();
@@ -72,14 +76,18 @@ final class RequestCommit {
     this.delegator = call.getOptions().delegator();
     this.owned = new OwnedRecords(delegator.getPrincipal(), request);
     this.readRecords = execution.getReadRecords();
-    this.locksExpectedKeys =
+    boolean prefersLocks =
         readRecords.isEmpty()
             && delegator.getValueHashes().isEmpty()
             && call.getOptions().permitsStagedCommit()
             && context.isWideArea()
             && retryPlan.getReadMode() != ReadMode.OPTIMISTIC
-            && !request.getExpectedVersions().isEmpty()
             && RequestPlanner.countWrittenBytes(request) <= Proposals.MAX_STAGED_BYTES;
+    this.locksExpectedKeys = prefersLocks && !request.getExpectedVersions().isEmpty();
+    this.locksCredits =
+        prefersLocks
+            && Iterables.any(request.getWrites().values(), Credits::isCredit)
+            && context.routes().hasKeyOutsideShard(attempts.getReceiptKey(), listKeys());
   }
 
   void start() {
@@ -87,7 +95,7 @@ final class RequestCommit {
         && !readRecords.keySet().containsAll(delegator.getValueHashes().keySet())) {
       retryPlan.recordPartialLocks(RequestPlanner.findGuardedKeys(request));
     }
-    if (locksExpectedKeys) {
+    if (locksExpectedKeys || locksCredits) {
       execution.getDeclaredKeys().addAll(RequestPlanner.findGuardedKeys(request));
     }
     if (!delegateIfRestricted(readRecords)) {
@@ -144,7 +152,8 @@ final class RequestCommit {
       retryPlan.recordMissingLocks();
       attempts.releaseAttempt(/* isDeclined= */ false);
       lockRequest();
-    } else if (attempts.holdsRecords(keys, valueKeys)) {
+    } else if (attempts.holdsRecords(keys, valueKeys)
+        && !(locksCredits && (attempt == null || !attempt.hasRequestedRecord()))) {
       prepareChanges(attempt == null ? ImmutableMap.of() : attempt.getRecords());
     } else {
       execution.lockRecords(keys, valueKeys, this::prepareChanges);
