@@ -74,7 +74,11 @@ final class LargeValueScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(ints = {200, 167})
   void commitsLargestTransactionOverCongestedUplink(int kilobitsPerSecond) {
-    assertCommitted(startSlowUpload(ONE_MEGABIT_BYTES * kilobitsPerSecond / 1_000));
+    Call call = startSlowUpload(ONE_MEGABIT_BYTES * kilobitsPerSecond / 1_000);
+
+    assertCommitted(call);
+    assertThat(call.client().getCounters().getCounts().get(TransportCounters.BYTES_SENT))
+        .isLessThan(2L * Limits.MAX_TRANSACTION_BYTES);
   }
 
   @Test
