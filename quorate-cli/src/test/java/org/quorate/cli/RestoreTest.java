@@ -682,11 +682,12 @@ class RestoreTest {
   }
 
   private CommandResult runInit(String name, String... options) {
-    String[] command = {
-      "init",
-      "--data-directory=" + TestNodes.reservePort(directory.resolve(name)),
-      "--listen=127.0.0.1:0"
-    };
+    Path dataDirectory = directory.resolve(name);
+    // A refused command must not create that directory, and no node starts in it.
+    if (!name.equals("bad")) {
+      TestNodes.reservePort(dataDirectory);
+    }
+    String[] command = {"init", "--data-directory=" + dataDirectory, "--listen=127.0.0.1:0"};
     return runCommand(ObjectArrays.concat(command, options, String.class));
   }
 
