@@ -201,7 +201,8 @@ public final class NodeStateMachine implements MessageHandler {
                     delegateContext,
                     settings.idScope(),
                     settings.procedureLoader(),
-                    dht::recordDelegation)
+                    dht::recordDelegation,
+                    owner::reportDelegatedId)
                 ::handleRequest,
             Message.BodyCase.IMPORT_REQUEST,
             new ImportService(ownerContext, settings.idScope())::handleRequest));

@@ -1,5 +1,7 @@
 package org.quorate.node.decision;
 
+import org.quorate.protocol.runtime.Timer;
+import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -47,6 +49,10 @@ import org.quorate.protocol.wire.Message;
 public final class DelegationService {
   private static final long MAX_SUSPEND_MILLIS = 1_000;
   private static final long CALL_REPORT_DELAY_MILLIS = 1_000;
+
+  /** A call normally has its locks sooner. A later report would miss the 30 s of promise 4. */
+  private static final long ID_REPORT_DELAY_MILLIS = 3_000;
+
   private static final int MAX_IDLE_SESSION_COUNT = 4_096;
   private static final int MAX_RUNNING_BYTES = HeapLimits.scaleBytes(24 << 20);
 
@@ -69,6 +75,7 @@ public final class DelegationService {
   private final OwnerContext context;
   private final DurationHistogram durations;
   private final CoalescedTask onCall;
+  private final Consumer<ByteString> idReporter;
   private final Coordinator coordinator;
 
   /** Null if this node has no evaluator. */
@@ -80,9 +87,14 @@ public final class DelegationService {
   private int runningBytes;
   private int totalSubmittedBytes;
 
-  /** Creates a service that runs {@code onCall} at most once a second while it starts calls. */
+  /**
+   * Creates a service that runs {@code onCall} at most once a second while it starts calls.
+   *
+   * @param idReporter gets each accepted ID that its decision owners may not have stored
+   */
   public DelegationService(
-      OwnerContext context, IdScope idScope, @Nullable ProcedureLoader loader, Runnable onCall) {
+      OwnerContext context, IdScope idScope, @Nullable ProcedureLoader loader, Runnable onCall, Consumer<ByteString> idReporter) {
+    this.idReporter = idReporter;
     this.onCall =
         new CoalescedTask(
             context.peer().environment().scheduler(), CALL_REPORT_DELAY_MILLIS, onCall);
@@ -179,6 +191,9 @@ public final class DelegationService {
     /** Null while the session is idle. */
     private @Nullable DelegatedSteps call;
 
+    /** Runs while this node may be the only one that knows the member's ID (promise 4). */
+    private @Nullable Timer idReportTimer;
+
     private long stepStartMillis;
     private int requestBytes;
     private int chargedBytes;
@@ -268,6 +283,12 @@ public final class DelegationService {
       }
       idleSessions.remove(id);
       runningSessions.put(id, this);
+      if (idReportTimer == null) {
+        idReportTimer =
+            context
+                .peer()
+                .schedule(ID_REPORT_DELAY_MILLIS, () -> endIdReportTimer(/* isStored= */ false));
+      }
       call =
           step.getProcedureCall() == null
               ? new DelegatedCall(context.peer(), coordinator, step, this)
@@ -275,6 +296,18 @@ public final class DelegationService {
                   context.peer(), coordinator, requireNonNull(procedures), step, this);
       call.start();
       onCall.scheduleIf(context.peer().isWideArea());
+    }
+
+    /** Reports the member's ID, unless a quorum of its decision owners has stored it. */
+    private void endIdReportTimer(boolean isStored) {
+      if (idReportTimer == null) {
+        return;
+      }
+      idReportTimer.cancel();
+      idReportTimer = null;
+      if (!isStored) {
+        idReporter.accept(id.transactionId());
+      }
     }
 
     @Override
@@ -304,6 +337,8 @@ public final class DelegationService {
     public void handleReply(DelegationReply.Builder result) {
       durations.addSample(context.peer().getMonotonicMillis() - stepStartMillis);
       reply = result.build();
+      // The locks of a read include that of the member's receipt.
+      endIdReportTimer(reply.getHoldsLocks() || reply.getState() == State.COMMITTED);
       boolean isSmall = reply.getSerializedSize() <= LargeValues.MAX_INLINE_BYTES;
       sendReply(result.setStepNumber(stepNumber), isSmall ? context.peer().getCopyCount() : 1);
     }

@@ -107,6 +107,13 @@ public final class RecordOwner {
     }
   }
 
+  /** Tells the decision owners of {@code transactionId}, which this node has accepted. */
+  public void reportDelegatedId(ByteString transactionId) {
+    // The recovery of any attempt ID makes them store the transaction ID.
+    releases.scheduleReport(transactionId, context.peer().environment().createId());
+    context.store().sync(() -> {});
+  }
+
   /** Returns the handler of each kind of message that an owner receives. */
   public Map<Message.BodyCase, MessageHandler> getHandlers() {
     return ImmutableMap.<Message.BodyCase, MessageHandler>builder()

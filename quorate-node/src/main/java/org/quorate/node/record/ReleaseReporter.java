@@ -16,9 +16,9 @@ import org.quorate.protocol.wire.Record;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the decision owners of an ID that only record owners may know, because its coordinator has
- * released an attempt that no decision quorum had answered, or because this node has restarted
- * after deleting the attempt's lock (promise 4).
+ * Tells the decision owners of an ID that they may not know (promise 4): its coordinator has
+ * released an attempt that no decision quorum had answered, this node has restarted after deleting
+ * the attempt's lock, or it has accepted the ID as a delegate and has got no locks.
  */
 final class ReleaseReporter {
   /**

@@ -1,5 +1,7 @@
 package org.quorate.testkit.scenario;
 
+import org.quorate.protocol.wire.Message;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
@@ -137,6 +139,44 @@ final class DelegatedIdScenarioTest extends MemberScenario {
 
     assertSettledInTime();
     verifyChanges(Map.of());
+  }
+
+  /** No lock request or release arrives, as if the owners were down or rejected the call. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settlesIfNoOwnerHearsFromDelegate(boolean restartsDelegate) {
+    startLendingCluster(7);
+    MessageRule attempts = dropMessages(Messages.LOCK_REQUEST.or(Messages.OUTCOME));
+    sendRequestAndVanish(addMemberThatOnlyDelegates(), createBooking());
+
+    runSeconds(4);
+    if (restartsDelegate) {
+      delegate.restart();
+    }
+    runSeconds(10);
+    attempts.remove();
+
+    assertSettledInTime();
+    verifyChanges(Map.of());
+  }
+
+  @Test
+  void callThatNoDelegateHasAcceptedSendsNoNotice() {
+    startLendingCluster(3);
+    cluster
+        .getNetwork()
+        .setLinkModel(LinkModel.createUniform(Duration.ofMillis(100), Duration.ofMillis(300)));
+    SimulatedClient ada = addMember("ada");
+    assertCommitted(startCommit(ada, createBooking()));
+    MessageRule steps = dropMessages(matchMessage(Message::hasDelegationRequest));
+    List<Envelope> notices = watchMessages(matchMessage(Message::hasDelegationNotice));
+
+    Call call = startTransaction(ada, createReadAndCommit(CALENDAR, createBooking()));
+    runSeconds(7);
+
+    assertThat(notices).isEmpty();
+    steps.remove();
+    assertCommitted(call);
   }
 
   @Test
