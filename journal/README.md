@@ -81,6 +81,7 @@ Each file records one design decision: the problem, every option with its number
 - [Where the time goes](time-breakdown.md), [at fff348e9](time-table-fff348e9.md), and [with the staged commit](time-table-staged.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [Waiting for admission](admission.md)
+- [Admission without a standing queue](admission-control.md)
 - [Background work](background-work.md)
 - [The baseline](baseline.md)
 - [Benchmark method](benchmark-method.md)

@@ -112,4 +112,4 @@ Attempts with voted keys [now use no backups under overload](hot-record-overload
 is expected to fail: in seconds 2 to 7 of a step from 25 to 500 calls a second from 4,000 clients, few calls commit.
 From 50 clients, 139 did. `commitsAgainWhileStepFromManyClientsLasts` has 8 commits without the last fix.
 
-**Open conditions.** If the load from thousands of clients jumps to 5 or more times the capacity, little may commit for about 10 s. At 20 times, very slow nodes commit little until the load falls.
+**Fixed** by [serving rejections last](../admission-control.md), and dropping most of them unread. That test passes.

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.hash.Hashing;
 import java.util.Comparator;
 import org.quorate.protocol.wire.AdmissionLimit;
+import org.quorate.protocol.wire.Message;
 
 /**
  * The order in which overloaded owners reject new calls. All requests of one round carry the same
@@ -26,14 +27,60 @@ public final class SheddingRanks {
   /** Orders limits from the strictest. */
   public static final Comparator<AdmissionLimit> LIMIT_ORDER =
       Comparator.comparingInt(AdmissionLimit::getMaxRank)
-          .thenComparingInt(AdmissionLimit::getMeanMaxRank);
+          .thenComparingInt(AdmissionLimit::getMaxDeferredRank);
+
+  /** One read in this many has a transaction's rank, so that transactions never exclude all. */
+  private static final int READS_PER_PROMOTION = 16;
+
+  /** A range of ranks. Owners reject all of a later class before any of an earlier one. */
+  public enum RankClass {
+    TRANSACTION(MIN_RANK, MAX_RANK / 2),
+    READ(MAX_RANK / 2 + 1, MAX_RANK);
+
+    private final int minRank;
+    private final int maxRank;
+
+    RankClass(int minRank, int maxRank) {
+      this.minRank = minRank;
+      this.maxRank = maxRank;
+    }
+
+    /** Returns the class of {@code rank}, or the first for a rank below all classes. */
+    public static RankClass findClass(int rank) {
+      return rank <= TRANSACTION.maxRank ? TRANSACTION : READ;
+    }
+
+    public int getMaxRank() {
+      return maxRank;
+    }
+
+    /** Returns the rank below which {@code fraction} of this class lies. */
+    public int interpolateRank(double fraction) {
+      return minRank + (int) (fraction * (maxRank - minRank));
+    }
+  }
 
   private SheddingRanks() {}
 
-  /** Returns a rank that is uniform in [{@link #MIN_RANK}, {@link #MAX_RANK}] over the seeds. */
-  public static int computeRank(long seed) {
-    int hash = Hashing.murmur3_32_fixed().hashLong(seed).asInt();
-    return MIN_RANK + Math.floorMod(hash, MAX_RANK - MIN_RANK + 1);
+  /** Returns a rank that is uniform within its class over the seeds. */
+  public static int computeRank(RankClass rankClass, long seed) {
+    long hash = Hashing.murmur3_128().hashLong(seed).asLong();
+    return (hash % READS_PER_PROMOTION == 0 ? RankClass.TRANSACTION : rankClass)
+        .interpolateRank((double) (hash >>> Integer.SIZE) / (1L << Integer.SIZE));
+  }
+
+  /**
+   * Returns the rank with which the transport carries {@code message}. A request for routes is
+   * never rejected, but comes last: it is a new client's first contact, or follows a dropped first
+   * round.
+   */
+  public static int getRank(Message message) {
+    if (message.hasRouteRequest()) {
+      return MAX_RANK;
+    }
+    return message.hasAdmissionRequest()
+        ? message.getAdmissionRequest().getRank()
+        : message.getSheddingRank();
   }
 
   /**

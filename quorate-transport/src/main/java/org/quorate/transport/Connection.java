@@ -41,6 +41,10 @@ final class Connection {
   final List<byte[]> heldMessages = new ArrayList<>();
 
   int queuedBytes;
+
+  /** The lowest shedding rank of the queued frames but a presentation, or null without any. */
+  @Nullable Integer queuedRank;
+
   int nextSequence;
 
   /** The size of the replies to {@link #queuedFrames}, with their headers. */

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.runtime.Timer;
@@ -95,7 +96,8 @@ public final class DatagramTransport implements Network {
     }
     reassembler.sendDeferredAcks(connection, connection.lastUsedMillis);
     if (encoded.length <= Frame.Whole.MAX_MESSAGE_BYTES) {
-      outbox.queueFrame(connection, new Frame.Whole(encoded), expectedReplyBytes);
+      outbox.queueFrame(
+          connection, new Frame.Whole(encoded), expectedReplyBytes, SheddingRanks.getRank(message));
       return;
     }
     if (connection.bulkSender == null) {
@@ -166,6 +168,11 @@ public final class DatagramTransport implements Network {
   @Override
   public long getPendingBytes() {
     return bulkState.getPendingBytes();
+  }
+
+  /** Returns the shedding rank that the header of {@code datagram} states, unauthenticated. */
+  public static int parseRank(byte[] datagram) {
+    return Header.parseRank(datagram);
   }
 
   /** Handles any bytes from {@code source}, and passes their messages to the handler. */

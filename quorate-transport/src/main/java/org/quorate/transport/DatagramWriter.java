@@ -6,6 +6,7 @@ import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Counters;
 
 /** Collects frames into a payload, then seals it and passes the datagram to the sink. */
@@ -49,6 +50,11 @@ final class DatagramWriter {
 
   /** Sends the payload and starts an empty one. Returns the length of the datagram. */
   int sendDatagram(Connection connection, int connectionFlags) {
+    return sendDatagram(connection, connectionFlags, SheddingRanks.EXEMPT);
+  }
+
+  /** Does so with the shedding rank {@code rank}. */
+  int sendDatagram(Connection connection, int connectionFlags, int rank) {
     Peer remote = connection.remote;
     int flags =
         connectionFlags | (remote.publicKey().equals(Peer.UNKNOWN_KEY) ? Header.ANY_NODE : 0);
@@ -61,7 +67,8 @@ final class DatagramWriter {
             connection.nextSequence++,
             senderKey,
             keyRing.getLocalInstanceId(),
-            connection.getRemoteId())
+            connection.getRemoteId(),
+            rank)
         .writeTo(ByteBuffer.wrap(datagram));
     if (isLong) {
       int tag = keyRing.computeMembershipTag(datagram, Header.TAGGED_BYTES, remote.publicKey());

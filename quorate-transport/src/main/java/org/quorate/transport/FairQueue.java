@@ -1,5 +1,7 @@
 package org.quorate.transport;
 
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -8,7 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.runtime.Network;
 
 /**
  * Received datagrams that wait for processing, served round-robin by source address. A flood then
@@ -16,6 +20,9 @@ import org.quorate.protocol.runtime.Counters;
  *
  * <p>Co-owners have priority. An abort or a recovery takes several hops between them, and would
  * miss the deadline of promise 4 if each hop waited behind thousands of clients.
+ *
+ * <p>Datagrams that the node will only reject come last, so that they delay no admitted call. One
+ * rejection from any owner tells a client of the overload, so most of them may be dropped unread.
  */
 public final class FairQueue<T> {
   static final int MAX_TOTAL_BYTES = 4 * 1024 * 1024;
@@ -49,6 +56,16 @@ public final class FairQueue<T> {
 
   private static final int MAX_PRIORITY_SOURCE_COUNT = 1_024;
 
+  /**
+   * Rejections get a third of a batch, or this many. A longer batch of them would count as a
+   * queueing delay of the next datagram.
+   */
+  static final int MIN_EXCESS_DATAGRAMS_PER_BATCH = 8;
+
+  static final int MAX_EXCESS_DATAGRAM_COUNT = 512;
+
+  private record ExcessEntry<T>(InetSocketAddress address, T datagram, long arrivalMillis) {}
+
   private record Entry<T>(T datagram, int bytes, long arrivalMillis) {}
 
   private static final class Source<T> {
@@ -68,6 +85,13 @@ public final class FairQueue<T> {
   private final ArrayDeque<Source<T>> priorityOrder = new ArrayDeque<>();
   private final Set<InetSocketAddress> priorityAddresses =
       Collections.newSetFromMap(new BoundedMap<>(MAX_PRIORITY_SOURCE_COUNT));
+
+  /** The datagrams above {@link #maxRank}, newest last. */
+  private final ArrayDeque<ExcessEntry<T>> excessEntries = new ArrayDeque<>();
+
+  private int maxRank = Integer.MAX_VALUE;
+  private int excessArrivalCount;
+  private int representedCount = 1;
   private int totalBytes;
   private long servedDelayMillis;
 
@@ -78,7 +102,7 @@ public final class FairQueue<T> {
 
   /** Returns whether no datagram waits. */
   public boolean isEmpty() {
-    return sources.isEmpty();
+    return sources.isEmpty() && excessEntries.isEmpty();
   }
 
   /** Serves {@code address} at the start of each batch, from when its queue is next empty. */
@@ -86,13 +110,28 @@ public final class FairQueue<T> {
     priorityAddresses.add(address);
   }
 
-  /** Returns how long the datagram that is being served has waited; 0 if there is none. */
+  /** See {@link Network#getQueueDelayMillis}. Returns 0 if no datagram is being served. */
   public long getServedDelayMillis() {
     return servedDelayMillis;
   }
 
+  /** See {@link Network#setMaxRank}. */
+  public void setMaxRank(int rank) {
+    maxRank = rank;
+  }
+
+  /** See {@link Network#getRepresentedCount}. */
+  public int getRepresentedCount() {
+    return representedCount;
+  }
+
   /** Returns false if the source already holds as much as is left for all others. */
-  public boolean addDatagram(InetSocketAddress address, T datagram, int length, long nowMillis) {
+  public boolean addDatagram(
+      InetSocketAddress address, T datagram, int length, int rank, long nowMillis) {
+    if (rank > maxRank) {
+      addExcess(new ExcessEntry<>(address, datagram, nowMillis), rank);
+      return true;
+    }
     Source<T> source = sources.get(address);
     int bytes = length + ENTRY_HEAP_BYTES;
     if ((source == null ? 0 : source.bytes) + bytes > MAX_TOTAL_BYTES - totalBytes) {
@@ -112,7 +151,8 @@ public final class FairQueue<T> {
 
   /** Passes a bounded number of datagrams to {@code consumer}, and drops those that are too old. */
   public void serveBatch(long nowMillis, BiConsumer<InetSocketAddress, T> consumer) {
-    for (int count = 0; count < MAX_DATAGRAMS_PER_BATCH && !isEmpty(); ) {
+    int count = 0;
+    while (count < MAX_DATAGRAMS_PER_BATCH && !sources.isEmpty()) {
       boolean servesPriority =
           serviceOrder.isEmpty()
               || (count < MAX_PRIORITY_DATAGRAMS_PER_BATCH && !priorityOrder.isEmpty());
@@ -127,6 +167,39 @@ public final class FairQueue<T> {
       servedDelayMillis = nowMillis - entry.arrivalMillis();
       consumer.accept(source.address, entry.datagram());
       servedDelayMillis = 0;
+    }
+    serveExcess(nowMillis, Math.max(count / 2, MIN_EXCESS_DATAGRAMS_PER_BATCH), consumer);
+  }
+
+  /** The highest rank, that of requests for routes, is served last and dropped first. */
+  private void addExcess(ExcessEntry<T> entry, int rank) {
+    if (rank < SheddingRanks.MAX_RANK) {
+      excessEntries.addLast(entry);
+      excessArrivalCount++;
+    } else {
+      excessEntries.addFirst(entry);
+    }
+    if (excessEntries.size() > MAX_EXCESS_DATAGRAM_COUNT) {
+      excessEntries.removeFirst();
+      counters.increment(TransportCounters.DROPPED_OVERLOAD);
+    }
+  }
+
+  /** The newest go first, so that a rejection is either prompt or omitted. */
+  private void serveExcess(
+      long nowMillis, int maxCount, BiConsumer<InetSocketAddress, T> consumer) {
+    for (int count = maxCount; count > 0 && !excessEntries.isEmpty(); ) {
+      ExcessEntry<T> entry = excessEntries.removeLast();
+      if (nowMillis - entry.arrivalMillis() > MAX_WAIT_MILLIS) {
+        counters.increment(TransportCounters.DROPPED_OVERLOAD);
+        continue;
+      }
+      representedCount = IntMath.divide(excessArrivalCount, count--, RoundingMode.CEILING);
+      excessArrivalCount -= representedCount;
+      servedDelayMillis = sources.isEmpty() ? 0 : -1;
+      consumer.accept(entry.address(), entry.datagram());
+      servedDelayMillis = 0;
+      representedCount = 1;
     }
   }
 

@@ -1,9 +1,12 @@
 package org.quorate.transport;
 
+import com.google.common.primitives.Chars;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Release;
+import org.quorate.protocol.SheddingRanks;
 
 /**
  * The cleartext start of a datagram, which is authenticated as associated data.
@@ -17,6 +20,8 @@ import org.quorate.protocol.Peer;
  * @param senderKey the sender's public key; empty in a short header
  * @param instanceId see {@link Identity#createInstance}; 0 in a short header
  * @param token the membership tag of a long header, or the receiver's connection ID in a short one
+ * @param rank the lowest shedding rank of the messages, by which an overloaded node drops the
+ *     datagram before any key agreement or decryption
  */
 record Header(
     int version,
@@ -25,7 +30,8 @@ record Header(
     int sequence,
     ByteString senderKey,
     int instanceId,
-    int token) {
+    int token,
+    int rank) {
   /** The header carries the sender's key, so the receiver needs no state. */
   static final int LONG = 1;
 
@@ -40,7 +46,7 @@ record Header(
 
   static final int NONCE_OFFSET = 1;
   static final int NONCE_BYTES = Long.BYTES + Integer.BYTES;
-  static final int SHORT_BYTES = NONCE_OFFSET + NONCE_BYTES + Integer.BYTES;
+  static final int SHORT_BYTES = NONCE_OFFSET + NONCE_BYTES + Integer.BYTES + Character.BYTES;
   static final int LONG_BYTES = SHORT_BYTES + Peer.KEY_BYTES + Integer.BYTES;
 
   /** The part of a long header that its membership tag covers. */
@@ -72,7 +78,17 @@ record Header(
             sequence,
             senderKey,
             (flags & LONG) != 0 ? input.getInt() : 0,
-            token);
+            token,
+            input.getChar());
+  }
+
+  /** Returns the rank alone. Anything but a datagram of this release is exempt. */
+  static int parseRank(byte[] datagram) {
+    int length = datagram.length == 0 ? SHORT_BYTES : getLength(datagram[0]);
+    return datagram.length < length
+            || Byte.toUnsignedInt(datagram[0]) >> FLAG_BITS != Release.WIRE_VERSION
+        ? SheddingRanks.EXEMPT
+        : Chars.fromBytes(datagram[length - 2], datagram[length - 1]);
   }
 
   static int getLength(int flags) {
@@ -91,5 +107,6 @@ record Header(
     } else {
       output.putInt(token);
     }
+    output.putChar((char) rank);
   }
 }

@@ -3,6 +3,7 @@ package org.quorate.transport;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Timer;
 
 /** Packs queued frames into datagrams, pads requests and enforces the amplification limit. */
@@ -37,6 +38,11 @@ final class Outbox {
 
   /** Queues {@code frame} for the next flush. */
   void queueFrame(Connection connection, Frame frame, int expectedReplyBytes) {
+    queueFrame(connection, frame, expectedReplyBytes, SheddingRanks.EXEMPT);
+  }
+
+  /** Does so for a message with the shedding rank {@code rank}. */
+  void queueFrame(Connection connection, Frame frame, int expectedReplyBytes, int rank) {
     if (isQueueFull(connection)) {
       flushConnection(connection, context.getNowMillis());
       if (!connection.queuedFrames.isEmpty() && isQueueFull(connection)) {
@@ -45,6 +51,8 @@ final class Outbox {
       }
     }
     connection.queuedFrames.add(frame);
+    connection.queuedRank =
+        connection.queuedRank == null ? rank : Math.min(connection.queuedRank, rank);
     recordQueuedFrame(connection, frame, expectedReplyBytes);
   }
 
@@ -196,6 +204,8 @@ final class Outbox {
   private void flushConnection(Connection connection, long nowMillis) {
     int flags = connection.getHeaderFlags(nowMillis);
     int overheadBytes = DatagramWriter.getOverheadBytes(flags);
+    int rank = connection.queuedRank == null ? SheddingRanks.EXEMPT : connection.queuedRank;
+    connection.queuedRank = null;
     int missingBytes = takePaddedBytes(connection, nowMillis);
     while (!connection.queuedFrames.isEmpty() || missingBytes > 0) {
       int payloadLimit = getPayloadLimit(connection, flags, nowMillis);
@@ -210,9 +220,10 @@ final class Outbox {
       if (writer.getPayloadBytes() == 0) {
         break;
       }
-      missingBytes -= writer.sendDatagram(connection, flags);
+      missingBytes -= writer.sendDatagram(connection, flags, rank);
     }
     if (!connection.queuedFrames.isEmpty()) {
+      connection.queuedRank = rank;
       challengeAddress(connection);
     }
   }

@@ -153,6 +153,16 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   }
 
   @Override
+  public void setMaxRank(int maxRank) {
+    inbound.setMaxRank(maxRank);
+  }
+
+  @Override
+  public int getRepresentedCount() {
+    return inbound.getRepresentedCount();
+  }
+
+  @Override
   public void prioritizeSender(Peer peer) {
     inbound.prioritizeSource(peer.address());
   }
@@ -319,7 +329,12 @@ public final class UdpEndpoint implements Network, AutoCloseable {
         readDatagramCount++;
         batchWaits.addSample(loop.getBatchWaitMillis());
         sourceSockets.recordArrival(source, readable);
-        inbound.addDatagram(source, datagram, datagram.length, arrivalMillis);
+        inbound.addDatagram(
+            source,
+            datagram,
+            datagram.length,
+            DatagramTransport.parseRank(datagram),
+            arrivalMillis);
       }
     } catch (IOException exception) {
       counters.increment(TransportCounters.SOCKET_ERRORS);

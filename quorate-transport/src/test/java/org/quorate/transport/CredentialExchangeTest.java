@@ -55,7 +55,7 @@ class CredentialExchangeTest {
         .extracting(Delivery::timeMillis)
         .isEqualTo(100L);
     assertThat(datagrams).hasSize(6);
-    assertThat(datagrams.get(2).bytes()).hasSize(171);
+    assertThat(datagrams.get(2).bytes()).hasSize(173);
     assertThat(node.getCount(TransportCounters.CREDENTIAL_CHECKS)).isEqualTo(1);
     assertThat(member.getCount(TransportCounters.CREDENTIAL_CHECKS)).isZero();
   }
@@ -306,6 +306,7 @@ class CredentialExchangeTest {
             0,
             victimKey,
             instanceId,
+            0,
             0)
         .writeTo(output);
     output.putInt(

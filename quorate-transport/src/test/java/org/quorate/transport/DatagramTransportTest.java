@@ -43,8 +43,24 @@ class DatagramTransportTest {
     network.runFor(1_000);
 
     assertThat(client.deliveries).containsExactly(new Delivery(node.getPeer(), MESSAGE, 100));
-    assertThat(datagrams).extracting(datagram -> datagram.bytes().length).containsExactly(262, 135);
+    assertThat(datagrams).extracting(datagram -> datagram.bytes().length).containsExactly(264, 137);
     assertThat(datagrams).noneMatch(datagram -> containsPlaintext(datagram, MESSAGE));
+  }
+
+  /** The first datagram also has the credential, which must not exempt it. */
+  @Test
+  void headerStatesLowestSheddingRankOfDatagram() {
+    for (List<Integer> ranks : List.of(List.of(900, 700), List.of(800), List.of(900, 0))) {
+      ranks.forEach(
+          rank -> client.sendMessage(node, MESSAGE.toBuilder().setSheddingRank(rank).build()));
+      network.runFor(10);
+    }
+
+    assertThat(datagrams)
+        .extracting(datagram -> DatagramTransport.parseRank(datagram.bytes()))
+        .containsExactly(700, 800, 0);
+    assertThat(DatagramTransport.parseRank(new byte[0])).isZero();
+    assertThat(DatagramTransport.parseRank(Arrays.copyOf(datagrams.get(0).bytes(), 30))).isZero();
   }
 
   @Test
@@ -58,7 +74,7 @@ class DatagramTransportTest {
     assertThat(node.deliveries).hasSize(22);
     assertThat(datagrams)
         .extracting(datagram -> datagram.bytes().length)
-        .containsExactly(1_180, 1_191, 1_200);
+        .containsExactly(1_182, 1_193, 1_200);
   }
 
   @Test
@@ -322,7 +338,7 @@ class DatagramTransportTest {
     closing.transport.close();
     network.runFor(100);
 
-    assertThat(datagrams.get(0).bytes()).hasSize(262);
+    assertThat(datagrams.get(0).bytes()).hasSize(264);
     assertThat(closing.transport.getPendingBytes()).isZero();
     assertThat(network.getTimerCount()).isZero();
   }

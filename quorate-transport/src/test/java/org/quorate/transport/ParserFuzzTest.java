@@ -191,7 +191,7 @@ class ParserFuzzTest {
     ByteString receiverKey = RECEIVER.getPublicKey();
     byte[] datagram = new byte[Header.LONG_BYTES + payload.length + DatagramCipher.TAG_BYTES];
     ByteBuffer output = ByteBuffer.wrap(datagram);
-    new Header(Release.WIRE_VERSION, Header.LONG, 9, sequence, MEMBER.getPublicKey(), 0, 0)
+    new Header(Release.WIRE_VERSION, Header.LONG, 9, sequence, MEMBER.getPublicKey(), 0, 0, 0)
         .writeTo(output);
     output.putInt(
         Header.TAGGED_BYTES,

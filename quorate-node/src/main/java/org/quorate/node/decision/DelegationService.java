@@ -1,7 +1,5 @@
 package org.quorate.node.decision;
 
-import org.quorate.protocol.runtime.Timer;
-import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +9,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionResult;
@@ -26,6 +25,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.procedure.ProcedureLoader;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.DurationHistogram;
+import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.DelegatedCall;
 import org.quorate.protocol.transaction.DelegatedProcedure;
@@ -93,7 +93,11 @@ public final class DelegationService {
    * @param idReporter gets each accepted ID that its decision owners may not have stored
    */
   public DelegationService(
-      OwnerContext context, IdScope idScope, @Nullable ProcedureLoader loader, Runnable onCall, Consumer<ByteString> idReporter) {
+      OwnerContext context,
+      IdScope idScope,
+      @Nullable ProcedureLoader loader,
+      Runnable onCall,
+      Consumer<ByteString> idReporter) {
     this.idReporter = idReporter;
     this.onCall =
         new CoalescedTask(
@@ -157,6 +161,13 @@ public final class DelegationService {
   private static boolean hearsQuorum(Replica replica) {
     return Collections2.filter(replica.getViews(), view -> !view.health.hasMissedHeartbeat()).size()
         >= replica.getQuorumSize();
+  }
+
+  /** Returns whether the call has locked its receipt, which stores the member's ID, before it. */
+  private static boolean followsReceiptLock(DelegationReply reply) {
+    return reply.getHoldsLocks()
+        || reply.getHasValidatedReads()
+        || reply.getState() == State.COMMITTED;
   }
 
   private void sendUnknown(Peer member, DelegationRequest request) {
@@ -337,8 +348,7 @@ public final class DelegationService {
     public void handleReply(DelegationReply.Builder result) {
       durations.addSample(context.peer().getMonotonicMillis() - stepStartMillis);
       reply = result.build();
-      // The locks of a read include that of the member's receipt.
-      endIdReportTimer(reply.getHoldsLocks() || reply.getState() == State.COMMITTED);
+      endIdReportTimer(followsReceiptLock(reply));
       boolean isSmall = reply.getSerializedSize() <= LargeValues.MAX_INLINE_BYTES;
       sendReply(result.setStepNumber(stepNumber), isSmall ? context.peer().getCopyCount() : 1);
     }

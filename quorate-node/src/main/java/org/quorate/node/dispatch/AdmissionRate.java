@@ -2,22 +2,21 @@ package org.quorate.node.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Doubles;
-import java.util.Collections;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.SheddingRanks.RankClass;
 import org.quorate.protocol.runtime.LoadMonitor;
 import org.quorate.protocol.wire.AdmissionLimit;
 
 /**
  * Decides up to which rank a node admits new calls. Rates count keys.
  *
- * <p>The node's capacity is the rate that it has admitted over the last seconds, divided by the
- * utilization of its loop. The limit is that capacity, times a factor that falls from above 1 to 0
- * as the delay grows. See journal/admission.md.
+ * <p>Until it limits them, the node's capacity is its admitted rate divided by the utilization of
+ * its loop. It then corrects that estimate slowly, towards a loop that is almost busy and has no
+ * queue. The budget is the capacity, times a factor that falls to 0 as the delay grows. See
+ * journal/admission-control.md.
  */
 final class AdmissionRate {
   private static final long INTERVAL_MILLIS = 50;
@@ -25,17 +24,33 @@ final class AdmissionRate {
   /** Limiting ends after this long with everything admitted. */
   private static final long RELEASE_MILLIS = 2_000;
 
-  /** The time constant of the averages behind the capacity. */
-  private static final double CAPACITY_MILLIS = 4_000;
+  /** The time constant of the averages behind the first estimate of the capacity. */
+  private static final double AVERAGE_MILLIS = 4_000;
+
+  private static final double RECENT_AVERAGE_MILLIS = 300;
+
+  /** Work follows its admission by about 1 s, so a faster correction would oscillate. */
+  private static final double CORRECTION_MILLIS = 2_500;
+
+  /** Closer to 1, queues cause retransmissions and recoveries, and fewer calls commit. */
+  private static final double TARGET_UTILIZATION = 0.94;
+
+  // Relative changes of the capacity in CORRECTION_MILLIS.
+  private static final double UTILIZATION_GAIN = 2.5;
+  private static final double MAX_DECREASE = 0.4;
+
+  // The growth rises from this fraction to all of it, in this time without a queue.
+  private static final double MIN_GROWTH_FRACTION = 0.2;
+  private static final double FULL_GROWTH_MILLIS = 3_000;
 
   /** A longer time with nothing admitted says no more about the capacity. */
-  private static final long MAX_COUNTED_CLOSURE_MILLIS = 1_000;
-
-  /** After this long below the target delay, the limit is twice the capacity. */
-  private static final double GROWTH_MILLIS = 8_000;
+  private static final long MAX_COUNTED_CLOSURE_MILLIS = 1_500;
 
   /** Any node can serve this rate, and sparse requests say nothing about its capacity. */
   private static final double MIN_CAPACITY_PER_MILLI = 0.05;
+
+  /** With less of its capacity as the budget, a node counts as closed. */
+  private static final double CLOSED_FRACTION = 0.1;
 
   private static final double MIN_UTILIZATION = 0.02;
 
@@ -44,23 +59,34 @@ final class AdmissionRate {
    */
   private static final double SURGE_UTILIZATION = 0.5;
 
-  // The most that may be admitted beyond the limit. Half of it is a surge.
+  // The most that may be admitted beyond the budget. Half of it is a surge.
   private static final double MAX_EXCESS_MILLIS = 300;
+
+  // A low budget tolerates the lower of these, so that a few calls are no surge.
   private static final int MIN_EXCESS_KEY_COUNT = 2 * Limits.MAX_RECORD_COUNT;
+  private static final int MIN_EXCESS_CALL_COUNT = 32;
 
-  /** The mean limit covers 3 s, which outlasts what a pause or a cold start leaves behind. */
-  private static final int MEAN_INTERVAL_COUNT = 60;
+  private final OfferedRate transactions = new OfferedRate();
+  private final OfferedRate retries = new OfferedRate();
+  private final OfferedRate reads = new OfferedRate();
+  private final DemandBacklog transactionBacklog = new DemandBacklog();
 
-  private final OfferedRanks offers = new OfferedRanks();
-
-  /** How many ranks each of the latest intervals has rejected. */
-  private final Queue<Integer> rejectedRankCounts = EvictingQueue.create(MEAN_INTERVAL_COUNT);
+  /** Counts the transactions too, because they outrank the reads. */
+  private final DemandBacklog readBacklog = new DemandBacklog();
 
   private double admittedPerMilli;
+  private double meanKeyCount = 1;
   private double meanUtilization;
+  private double recentUtilization;
+  private double capacityPerMilli = MIN_CAPACITY_PER_MILLI;
 
-  /** The keys admitted beyond the limit. The offers are a sample, and lag behind the demand. */
+  /** The keys that calls without a query have had admitted beyond the budget. */
   private double excessKeyCount;
+
+  private double maxExcessKeyCount = MIN_EXCESS_KEY_COUNT;
+
+  /** The part of the transactions' class that the limit admits. */
+  private double admittedFraction = 1;
 
   private @Nullable AdmissionLimit limit;
   private long busyMillis;
@@ -71,14 +97,25 @@ final class AdmissionRate {
   private long lastOnTargetMillis;
   private long lastLimitedMillis;
 
-  /** Counts {@code keyCount} keys of calls that ask for admission with {@code rank}. */
-  void addOffer(int rank, int keyCount) {
-    offers.addOffer(rank, keyCount);
+  /** Counts {@code keyCount} keys of calls that have been rejected {@code retryCount} times. */
+  void addOffer(int rank, int keyCount, int retryCount) {
+    if (retryCount > 0) {
+      // Its narrower range of ranks gives it the chances of that many calls.
+      retries.addOffer(keyCount * Math.min(retryCount, 1 / admittedFraction));
+    } else {
+      (RankClass.findClass(rank) == RankClass.READ ? reads : transactions).addOffer(keyCount);
+    }
   }
 
-  void addAdmission(int keyCount) {
-    admittedPerMilli += keyCount / CAPACITY_MILLIS;
-    excessKeyCount += keyCount;
+  void addAdmission(int rank, int keyCount) {
+    admittedPerMilli += keyCount / AVERAGE_MILLIS;
+    meanKeyCount += (keyCount - meanKeyCount) / MIN_EXCESS_CALL_COUNT;
+    // A query precedes its first round by a round trip, so this feedback would oscillate with it.
+    excessKeyCount += rank == SheddingRanks.ADMITTED ? 0 : keyCount;
+    // One interval of a slow node can hold seconds of work.
+    if (limit != null && excessKeyCount >= maxExcessKeyCount) {
+      limit = limit.toBuilder().setMaxRank(SheddingRanks.ADMITTED).build();
+    }
   }
 
   /** Returns the current limit, or null if everything is admitted and recently has been. */
@@ -86,85 +123,145 @@ final class AdmissionRate {
     return limit;
   }
 
-  double computeCapacityPerMilli() {
-    return Math.max(
-        admittedPerMilli / Math.max(meanUtilization, MIN_UTILIZATION), MIN_CAPACITY_PER_MILLI);
+  double getCapacityPerMilli() {
+    return capacityPerMilli;
   }
 
-  /** Recomputes the limit, if its interval has ended. */
-  void updateLimit(long nowMillis, long delayMillis, long totalBusyMillis) {
+  /**
+   * Recomputes the limit, if its interval has ended.
+   *
+   * @param queueDelayMillis the part of {@code delayMillis} that says something about the capacity
+   */
+  void updateLimit(long nowMillis, long delayMillis, long queueDelayMillis, long totalBusyMillis) {
     long elapsedMillis = nowMillis - intervalStartMillis;
     if (elapsedMillis < INTERVAL_MILLIS) {
       return;
     }
-    boolean wasLimiting = limit != null && nowMillis - lastLimitedMillis < RELEASE_MILLIS;
-    boolean isLate = delayMillis > LoadMonitor.TARGET_DELAY_MILLIS;
-    double utilization = Math.min((double) (totalBusyMillis - busyMillis) / elapsedMillis, 1);
-    busyMillis = totalBusyMillis;
-    endInterval(
-        nowMillis,
-        wasLimiting ? requireNonNull(limit).getMaxRank() : SheddingRanks.MAX_RANK,
-        isLate ? 1 : utilization);
-    if (isLate || !wasLimiting) {
-      lastLateMillis = nowMillis;
-      lastLimitedMillis = nowMillis;
-    }
-    if (!isLate) {
-      lastOnTargetMillis = nowMillis;
-    }
-    double limitPerMilli = computeLimitPerMilli(nowMillis, delayMillis);
-    double maxExcessKeyCount = Math.max(limitPerMilli * MAX_EXCESS_MILLIS, MIN_EXCESS_KEY_COUNT);
-    excessKeyCount =
-        Doubles.constrainToRange(
-            excessKeyCount - limitPerMilli * elapsedMillis, 0, maxExcessKeyCount);
-    // The delay of a surge shows only a round trip later, when seconds of work have been admitted.
-    boolean isSurge =
-        nowMillis - lastIdleMillis >= 2 * INTERVAL_MILLIS && excessKeyCount > maxExcessKeyCount / 2;
-    // The backlog of a short pause is gone before limiting starts.
-    boolean isBehind = nowMillis - lastOnTargetMillis + delayMillis >= LoadMonitor.MAX_DELAY_MILLIS;
-    if (!wasLimiting && !isSurge && !isBehind) {
-      limit = null;
-      return;
-    }
-    int maxRank =
-        limitPerMilli > 0
-            ? offers.findMaxRank(limitPerMilli * (1 - excessKeyCount / maxExcessKeyCount))
-            : 0;
-    if (maxRank < SheddingRanks.MAX_RANK) {
-      lastLimitedMillis = nowMillis;
-    }
-    int rejectedRankSum = rejectedRankCounts.stream().mapToInt(Integer::intValue).sum();
-    limit =
-        AdmissionLimit.newBuilder()
-            .setMaxRank(maxRank)
-            .setMeanMaxRank(SheddingRanks.MAX_RANK - rejectedRankSum / MEAN_INTERVAL_COUNT)
-            .build();
-  }
-
-  /** Adds the interval that has admitted up to {@code maxRank} to the averages. */
-  private void endInterval(long nowMillis, int maxRank, double utilization) {
-    long elapsedMillis = nowMillis - intervalStartMillis;
     intervalStartMillis = nowMillis;
-    offers.decayOffers(elapsedMillis);
-    int intervalCount = (int) Math.min(elapsedMillis / INTERVAL_MILLIS, MEAN_INTERVAL_COUNT);
-    rejectedRankCounts.addAll(Collections.nCopies(intervalCount, SheddingRanks.MAX_RANK - maxRank));
-    if (utilization < SURGE_UTILIZATION) {
-      lastIdleMillis = nowMillis;
-    }
+    boolean isLate = delayMillis > LoadMonitor.TARGET_DELAY_MILLIS;
+    boolean wasLimiting = limit != null && nowMillis - lastLimitedMillis < RELEASE_MILLIS;
+    int maxRank = wasLimiting ? requireNonNull(limit).getMaxRank() : SheddingRanks.MAX_RANK;
     if (maxRank > 0) {
       lastOpenMillis = nowMillis;
     }
+    measureUtilization(nowMillis, elapsedMillis, totalBusyMillis, isLate);
+    double estimatePerMilli = estimateCapacityPerMilli();
+    if (!wasLimiting
+        || (isLate && maxRank == SheddingRanks.MAX_RANK && estimatePerMilli < capacityPerMilli)) {
+      capacityPerMilli = estimatePerMilli;
+    } else if (maxRank < SheddingRanks.MAX_RANK
+        && nowMillis - lastOpenMillis <= MAX_COUNTED_CLOSURE_MILLIS) {
+      correctCapacity(elapsedMillis, nowMillis - lastLateMillis, delayMillis, queueDelayMillis);
+    }
+    // The busiest owners of a shard serve what its quorum admits, however low their own limits are.
+    capacityPerMilli = Doubles.max(capacityPerMilli, estimatePerMilli / 2, MIN_CAPACITY_PER_MILLI);
+
+    // Work follows its admission by a round trip, so a steeper slope near the target oscillates.
+    double delayRatio = (double) delayMillis / LoadMonitor.MAX_DELAY_MILLIS;
+    double budgetPerMilli = capacityPerMilli * Math.max(1 - delayRatio * delayRatio, 0);
+    maxExcessKeyCount =
+        Math.max(
+            budgetPerMilli * MAX_EXCESS_MILLIS,
+            Math.min(MIN_EXCESS_KEY_COUNT, MIN_EXCESS_CALL_COUNT * meanKeyCount));
+    excessKeyCount =
+        Doubles.constrainToRange(
+            excessKeyCount - budgetPerMilli * elapsedMillis, 0, maxExcessKeyCount);
+    double excessFraction = excessKeyCount / maxExcessKeyCount;
+    AdmissionLimit next = computeLimit(elapsedMillis, budgetPerMilli, excessFraction);
+
+    if (isLate) {
+      lastLateMillis = nowMillis;
+    } else {
+      lastOnTargetMillis = nowMillis;
+    }
+    // The delay of a surge shows only a round trip later, when seconds of work have been admitted.
+    boolean isSurge = nowMillis - lastIdleMillis >= 2 * INTERVAL_MILLIS && excessFraction > 0.5;
+    // The backlog of a short pause is gone before limiting starts.
+    boolean isBehind = nowMillis - lastOnTargetMillis + delayMillis >= LoadMonitor.MAX_DELAY_MILLIS;
+    limit = wasLimiting || isSurge || isBehind ? next : null;
+    if (isLate || !wasLimiting || next.getMaxRank() < SheddingRanks.MAX_RANK) {
+      lastLimitedMillis = nowMillis;
+    }
+  }
+
+  private double estimateCapacityPerMilli() {
+    return admittedPerMilli / Math.max(meanUtilization, MIN_UTILIZATION);
+  }
+
+  private void measureUtilization(
+      long nowMillis, long elapsedMillis, long totalBusyMillis, boolean isLate) {
+    double utilization = (double) (totalBusyMillis - busyMillis) / elapsedMillis;
+    busyMillis = totalBusyMillis;
+    recentUtilization +=
+        (utilization - recentUtilization)
+            * -StrictMath.expm1(-elapsedMillis / RECENT_AVERAGE_MILLIS);
+    // A node that waits for a core or its disk is saturated while its loop is not busy.
+    utilization = isLate ? 1 : Math.min(utilization, 1);
+    if (utilization < SURGE_UTILIZATION) {
+      lastIdleMillis = nowMillis;
+    }
     if (nowMillis - lastOpenMillis <= MAX_COUNTED_CLOSURE_MILLIS) {
-      double decay = StrictMath.exp(-elapsedMillis / CAPACITY_MILLIS);
+      double decay = StrictMath.exp(-elapsedMillis / AVERAGE_MILLIS);
       admittedPerMilli *= decay;
       meanUtilization = utilization + (meanUtilization - utilization) * decay;
     }
   }
 
-  /** Work follows its admission by a round trip, so a steeper slope near the target oscillates. */
-  private double computeLimitPerMilli(long nowMillis, long delayMillis) {
-    double delayRatio = (double) delayMillis / LoadMonitor.MAX_DELAY_MILLIS;
-    double growthRatio = (nowMillis - lastLateMillis) / GROWTH_MILLIS;
-    return computeCapacityPerMilli() * Math.max(1 - delayRatio * delayRatio + growthRatio, 0);
+  private void correctCapacity(
+      long elapsedMillis, long onTargetMillis, long delayMillis, long queueDelayMillis) {
+    double correction = UTILIZATION_GAIN * (TARGET_UTILIZATION - recentUtilization);
+    if (correction > 0) {
+      // A loop that shares its core is idle at saturation, so a recent queue slows the growth.
+      correction *=
+          Math.max(1 - (double) delayMillis / LoadMonitor.TARGET_DELAY_MILLIS, 0)
+              * Doubles.constrainToRange(
+                  onTargetMillis / FULL_GROWTH_MILLIS, MIN_GROWTH_FRACTION, 1);
+    }
+    double excessDelayMillis = Math.max(queueDelayMillis - LoadMonitor.TARGET_DELAY_MILLIS, 0);
+    correction =
+        Math.max(correction - excessDelayMillis / LoadMonitor.MAX_DELAY_MILLIS, -MAX_DECREASE);
+    capacityPerMilli *=
+        StrictMath.exp(
+            correction * Math.min(elapsedMillis, RECENT_AVERAGE_MILLIS) / CORRECTION_MILLIS);
+  }
+
+  private AdmissionLimit computeLimit(
+      long elapsedMillis, double budgetPerMilli, double excessFraction) {
+    transactions.endInterval(elapsedMillis);
+    retries.endInterval(elapsedMillis);
+    reads.endInterval(elapsedMillis);
+    boolean isClosed = budgetPerMilli < CLOSED_FRACTION * capacityPerMilli;
+    // The corrected capacity is too low for some seconds after a queue, which justifies no refusal.
+    double highestPerMilli = Math.max(capacityPerMilli, estimateCapacityPerMilli());
+    double loadRatio = transactions.getKeysPerMilli() / highestPerMilli;
+    transactionBacklog.addInterval(elapsedMillis, loadRatio, isClosed);
+    loadRatio += reads.getKeysPerMilli() / highestPerMilli;
+    readBacklog.addInterval(elapsedMillis, loadRatio, isClosed);
+
+    AdmissionLimit.Builder next =
+        AdmissionLimit.newBuilder()
+            .setMaxRank(
+                budgetPerMilli > 0 ? findMaxRank(budgetPerMilli * (1 - excessFraction)) : 0);
+    if (transactionBacklog.isSustained()) {
+      next.setMaxWaitMillis(transactionBacklog.getMaxWaitMillis());
+    } else if (readBacklog.isSustained()) {
+      next.setMaxDeferredRank(RankClass.TRANSACTION.getMaxRank())
+          .setMaxWaitMillis(readBacklog.getMaxWaitMillis());
+    } else {
+      next.setMaxDeferredRank(SheddingRanks.MAX_RANK).setMaxWaitMillis(Integer.MAX_VALUE);
+    }
+    return next.build();
+  }
+
+  /** Returns the rank up to which {@code keysPerMilli} are offered. A class's ranks are uniform. */
+  private int findMaxRank(double keysPerMilli) {
+    double offeredPerMilli = transactions.getKeysPerMilli() + retries.getKeysPerMilli();
+    if (keysPerMilli <= offeredPerMilli) {
+      admittedFraction = keysPerMilli > 0 ? keysPerMilli / offeredPerMilli : 0;
+      return RankClass.TRANSACTION.interpolateRank(admittedFraction);
+    }
+    admittedFraction = 1;
+    return RankClass.READ.interpolateRank(
+        Math.min((keysPerMilli - offeredPerMilli) / reads.getKeysPerMilli(), 1));
   }
 }

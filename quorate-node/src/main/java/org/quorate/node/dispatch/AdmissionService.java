@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.node.replica.Replica;
@@ -19,6 +20,7 @@ import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.SheddingRanks.RankClass;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.wire.AdmissionLimit;
@@ -31,7 +33,12 @@ import org.quorate.protocol.wire.Message;
  * their limits while they have one, so that any one of them can answer.
  */
 public final class AdmissionService {
-  private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 200;
+  private static final long CHECK_INTERVAL_MILLIS = 200;
+
+  /** A limit is announced sooner only if it has changed by this fraction. */
+  private static final double MIN_CHANGE_FRACTION = 0.2;
+
+  private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 600;
 
   /** Exceeds that interval plus the longest wait in the inbound queue. */
   private static final long MAX_REPORT_AGE_MILLIS = 1_500;
@@ -45,6 +52,8 @@ public final class AdmissionService {
   private final LoadShedder shedder;
   private final Map<ByteString, Report> reportsByOwnerKey = new BoundedMap<>(MAX_REPORT_COUNT);
   private boolean isAnnouncing;
+  private AdmissionLimit announcedLimit = AdmissionLimit.getDefaultInstance();
+  private long nextAnnouncementMillis = Long.MIN_VALUE;
 
   /** Creates a service that announces the limits of {@code shedder}. */
   public AdmissionService(PeerContext context, ReplicaTable replicas, LoadShedder shedder) {
@@ -73,6 +82,7 @@ public final class AdmissionService {
   private void handleRequest(Peer sender, Message message) {
     AdmissionRequest request = message.getAdmissionRequest();
     SheddingRanks.checkRank(request.getRank());
+    checkArgument(request.getRetryCount() >= 0, "invalid retry count %s", request.getRetryCount());
     Limits.checkRecordCount(request.getPositionsCount());
     AdmissionLimit limit = null;
     int keyCount = 0;
@@ -88,7 +98,9 @@ public final class AdmissionService {
               replica == null ? shedder.findNodeLimit() : findQuorumLimit(replica.getOwners()));
     }
     shedder.addOffer(
-        request.getRank(), keyCount * PageRequest.computeWeight(request.getPageLimit()));
+        request.getRank(),
+        keyCount * PageRequest.computeWeight(request.getPageLimit()),
+        request.getRetryCount());
     limit = LoadShedder.selectStricter(limit, shedder.findSenderLimit(sender));
     AdmissionReply.Builder reply = AdmissionReply.newBuilder();
     if (limit != null) {
@@ -110,15 +122,36 @@ public final class AdmissionService {
         limits.add(report.limit());
       }
     }
-    limits.sort(SheddingRanks.LIMIT_ORDER);
-    return Iterables.get(limits, owners.size() - Shards.getQuorumSize(owners.size()), null);
+    int index = owners.size() - Shards.getQuorumSize(owners.size());
+    if (index >= limits.size()) {
+      return null;
+    }
+    return AdmissionLimit.newBuilder()
+        .setMaxRank(selectValue(limits, AdmissionLimit::getMaxRank, index))
+        .setMaxDeferredRank(selectValue(limits, AdmissionLimit::getMaxDeferredRank, index))
+        .setMaxWaitMillis(selectValue(limits, AdmissionLimit::getMaxWaitMillis, index))
+        .build();
   }
 
-  /** A client that asks for routes has usually just started, and knows of no overload yet. */
+  private static int selectValue(
+      List<AdmissionLimit> limits, ToIntFunction<AdmissionLimit> field, int sortedIndex) {
+    return limits.stream().mapToInt(field).sorted().toArray()[sortedIndex];
+  }
+
+  /**
+   * A client that asks for routes has usually just started, and knows of no overload yet. The
+   * warning costs its next call a query, so a stall or a minority of a shard causes none.
+   */
   private void warnClient(Peer client) {
-    AdmissionLimit limit = isAnnouncing ? shedder.findNodeLimit() : null;
-    if (limit != null) {
-      sendLimit(client, limit);
+    if (!isAnnouncing) {
+      return;
+    }
+    for (Replica replica : Iterables.filter(replicas.getReplicas(), Replica::isActive)) {
+      AdmissionLimit limit = findQuorumLimit(replica.getOwners());
+      if (limit != null && limit.getMaxDeferredRank() < SheddingRanks.MAX_RANK) {
+        sendLimit(client, limit);
+        return;
+      }
     }
   }
 
@@ -128,12 +161,27 @@ public final class AdmissionService {
     if (limit == null) {
       return;
     }
+    context.schedule(CHECK_INTERVAL_MILLIS, this::announceLimit);
+    if (context.getMonotonicMillis() < nextAnnouncementMillis && !isUrgent(limit)) {
+      return;
+    }
+    announcedLimit = limit;
+    nextAnnouncementMillis = context.getMonotonicMillis() + ANNOUNCEMENT_INTERVAL_MILLIS;
     Set<Peer> owners = new LinkedHashSet<>();
     for (Replica replica : Iterables.filter(replicas.getReplicas(), Replica::isActive)) {
       owners.addAll(replica.getOwners());
     }
     owners.forEach(owner -> sendLimit(owner, limit));
-    context.schedule(ANNOUNCEMENT_INTERVAL_MILLIS, this::announceLimit);
+  }
+
+  /** Behind a queue, the announcements also give an owner with few clients its delay samples. */
+  private boolean isUrgent(AdmissionLimit limit) {
+    int maxRank = announcedLimit.getMaxRank();
+    return context.environment().load().isOverloaded()
+        || limit.getMaxDeferredRank() != announcedLimit.getMaxDeferredRank()
+        || Math.abs(limit.getMaxRank() - maxRank)
+            > MIN_CHANGE_FRACTION
+                * Math.abs(maxRank - RankClass.findClass(maxRank).interpolateRank(0));
   }
 
   private void sendLimit(Peer peer, AdmissionLimit limit) {

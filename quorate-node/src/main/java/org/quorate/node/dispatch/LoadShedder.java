@@ -16,7 +16,7 @@ import org.quorate.protocol.wire.Message;
 
 /**
  * Rejects the first requests of new calls while this node is behind, so that the work of admitted
- * calls completes. See journal/admission.md.
+ * calls completes. See journal/admission-control.md.
  */
 public final class LoadShedder {
   private static final int MAX_CO_OWNER_COUNT = 1_024;
@@ -43,28 +43,22 @@ public final class LoadShedder {
   boolean rejectMessage(Peer sender, Message message) {
     int rank = message.getSheddingRank();
     SheddingRanks.checkRank(rank);
-    queueWaits.addSample(environment.network().getQueueDelayMillis());
     if (message.hasHeartbeat()) {
       coOwners.add(sender);
       environment.network().prioritizeSender(sender);
     }
-    // Bulk jobs are exempt and keep their own queues long on purpose, so they are not sampled.
-    if (coOwners.contains(sender)) {
-      environment.load().addCoOwnerSample(sender, environment.network().getQueueDelayMillis());
-    } else if (rank != SheddingRanks.EXEMPT || message.hasAdmissionRequest()) {
-      environment.load().addSample(sender, environment.network().getQueueDelayMillis());
-    }
+    sampleDelay(sender, rank != SheddingRanks.EXEMPT || message.hasAdmissionRequest());
     if (rank == SheddingRanks.EXEMPT) {
       return false;
     }
     int keyCount = countKeys(message);
     // An admitted call was counted when it asked.
-    addOffer(rank, rank == SheddingRanks.ADMITTED ? 0 : keyCount);
+    addOffer(rank, rank == SheddingRanks.ADMITTED ? 0 : keyCount, /* retryCount= */ 0);
     AdmissionLimit limit = selectStricter(findNodeLimit(), findSenderLimit(sender));
     if (limit == null || rank <= limit.getMaxRank()) {
-      nodeRate.addAdmission(keyCount);
-      senderRate.addAdmission(keyCount);
-      environment.load().setCapacity(nodeRate.computeCapacityPerMilli());
+      nodeRate.addAdmission(rank, keyCount);
+      senderRate.addAdmission(rank, keyCount);
+      environment.load().setCapacity(nodeRate.getCapacityPerMilli());
       return false;
     }
     environment.counters().increment("requests_shed");
@@ -76,22 +70,40 @@ public final class LoadShedder {
     return true;
   }
 
+  private void sampleDelay(Peer sender, boolean isNewCall) {
+    long delayMillis = environment.network().getQueueDelayMillis();
+    if (delayMillis < 0) {
+      return;
+    }
+    queueWaits.addSample(delayMillis);
+    // Bulk jobs are exempt and keep their own queues long on purpose, so they are not sampled.
+    if (coOwners.contains(sender)) {
+      environment.load().addCoOwnerSample(sender, delayMillis);
+    } else if (isNewCall) {
+      environment.load().addSample(sender, delayMillis);
+    }
+  }
+
   /** Sets the listener that runs at each offer while this node has a limit. */
   void setLimitListener(Runnable listener) {
     limitListener = listener;
   }
 
   /** See {@link AdmissionRate#addOffer}. */
-  void addOffer(int rank, int keyCount) {
+  void addOffer(int rank, int keyCount, int retryCount) {
     if (findNodeLimit() != null) {
       limitListener.run();
     }
     senderRate.updateLimit(
         environment.getMonotonicMillis(),
         environment.load().getMaxDelayMillis(),
+        environment.load().getMaxDelayMillis(),
         /* totalBusyMillis= */ 0);
-    nodeRate.addOffer(rank, keyCount);
-    senderRate.addOffer(rank, keyCount);
+    int totalKeyCount = keyCount * environment.network().getRepresentedCount();
+    if (totalKeyCount > 0) {
+      nodeRate.addOffer(rank, totalKeyCount, retryCount);
+      senderRate.addOffer(rank, totalKeyCount, retryCount);
+    }
   }
 
   /** Returns this node's limit for all senders, or null. */
@@ -99,8 +111,11 @@ public final class LoadShedder {
     nodeRate.updateLimit(
         environment.getMonotonicMillis(),
         environment.load().getAdmissionDelayMillis(),
+        environment.load().getDelayMillis(),
         environment.scheduler().getBusyMillis());
-    return nodeRate.findLimit();
+    AdmissionLimit limit = nodeRate.findLimit();
+    environment.network().setMaxRank(limit == null ? SheddingRanks.MAX_RANK : limit.getMaxRank());
+    return limit;
   }
 
   /** Returns the limit for {@code sender} alone, as of the latest offer, or null. */

@@ -109,9 +109,7 @@ public final class RecordOwner {
 
   /** Tells the decision owners of {@code transactionId}, which this node has accepted. */
   public void reportDelegatedId(ByteString transactionId) {
-    // The recovery of any attempt ID makes them store the transaction ID.
-    releases.scheduleReport(transactionId, context.peer().environment().createId());
-    context.store().sync(() -> {});
+    releases.reportDelegatedId(transactionId);
   }
 
   /** Returns the handler of each kind of message that an owner receives. */

@@ -32,6 +32,7 @@ final class ReleaseReporter {
   private static final long SLICE_MILLIS = 5_000;
 
   private final PeerContext peer;
+  private final NodeStore store;
   private final UnreportedIds unreportedIds;
   private final DroppedIdLog droppedIds;
   private final JobWindow jobs;
@@ -40,6 +41,7 @@ final class ReleaseReporter {
   ReleaseReporter(PeerContext peer, NodeStore store) {
     this.unreportedIds = new UnreportedIds(store);
     this.peer = peer;
+    this.store = store;
     this.droppedIds =
         new DroppedIdLog(
             LoggerFactory.getLogger(ReleaseReporter.class), peer.environment().counters());
@@ -50,6 +52,12 @@ final class ReleaseReporter {
     if (addReport(transactionId, attemptId, DELAY_MILLIS)) {
       unreportedIds.addAttempt(transactionId, attemptId);
     }
+  }
+
+  /** The recovery of any attempt ID makes the decision owners store {@code transactionId}. */
+  void reportDelegatedId(ByteString transactionId) {
+    scheduleReport(transactionId, peer.environment().createId());
+    store.sync(() -> {});
   }
 
   /** Reports the IDs that an earlier process has stored. */

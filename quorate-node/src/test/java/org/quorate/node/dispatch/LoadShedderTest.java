@@ -6,12 +6,14 @@ import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.SheddingRanks.RankClass;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Network;
@@ -38,11 +40,12 @@ class LoadShedderTest {
     runLoad(loadFactor, 20);
 
     node.maxDelayMillis = 0;
+    node.admittedFractions = new DoubleSummaryStatistics();
     int admittedCount = runLoad(loadFactor, 60);
 
     assertThat(admittedCount / 60.0 / CAPACITY_PER_SECOND).isBetween(0.8, 1.02);
     assertThat(node.maxDelayMillis).isLessThan(600);
-    assertThat(node.meanMaxRank * loadFactor / SheddingRanks.MAX_RANK).isBetween(0.7, 1.3);
+    assertThat(node.admittedFractions.getAverage() * loadFactor).isBetween(0.7, 1.3);
     runLoad(0.5, 3);
     node.rejectionCount = 0;
     runLoad(0.5, 10);
@@ -124,7 +127,9 @@ class LoadShedderTest {
       for (int slot = 0; slot < 10; slot++) {
         if (random.nextDouble() < loadFactor * CAPACITY_PER_SECOND / 10_000
             && offerRequest(
-                random.nextInt(50), backlogMillis, SheddingRanks.computeRank(random.nextLong()))) {
+                random.nextInt(50),
+                backlogMillis,
+                SheddingRanks.computeRank(RankClass.TRANSACTION, random.nextLong()))) {
           admittedCount++;
           workStartMillis.add(node.nowMillis + WORK_LAG_MILLIS);
         }
@@ -152,7 +157,7 @@ class LoadShedderTest {
     long maxDelayMillis;
     int rejectionCount;
     int sustainedCount;
-    int meanMaxRank;
+    DoubleSummaryStatistics admittedFractions = new DoubleSummaryStatistics();
 
     @Override
     public long getMonotonicMillis() {
@@ -177,10 +182,12 @@ class LoadShedderTest {
     @Override
     public void send(Peer peer, Message message, int expectedReplyBytes) {
       rejectionCount++;
-      meanMaxRank = message.getOverloaded().getMeanMaxRank();
-      // A client refuses a call only if ageing cannot bring its rank down to the mean limit.
+      int minRank = RankClass.TRANSACTION.interpolateRank(0);
+      admittedFractions.accept(
+          Math.max(message.getOverloaded().getMaxRank() - minRank, 0.0)
+              / (RankClass.TRANSACTION.getMaxRank() - minRank));
       sustainedCount +=
-          message.getOverloaded().getMeanMaxRank() < SheddingRanks.MAX_RANK / 40 ? 1 : 0;
+          message.getOverloaded().getMaxDeferredRank() < SheddingRanks.MAX_RANK ? 1 : 0;
     }
 
     @Override

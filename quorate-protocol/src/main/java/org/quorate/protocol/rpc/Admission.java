@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,29 +13,25 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.SheddingRanks.RankClass;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AdmissionLimit;
+import org.quorate.protocol.wire.AdmissionRequest;
 
 /**
  * One call's wait for overloaded owners, during which it holds no lock. It first waits in its
- * client's {@link CallWindow}, and then until its rank, which falls with its age, is within the
- * owners' limit. It is refused only if either wait would take too long. See journal/admission.md.
+ * client's {@link CallWindow}, and then until its rank, which it draws anew after each rejection,
+ * is within the owners' limit. Under a sustained overload it is refused within about 2 s.
  */
 public final class Admission {
-  /** A call's rank is its first one, divided by 1 plus its age in these units. */
-  private static final long AGING_MILLIS = 125;
-
   /**
-   * The longest wait in the window, and the longest expected one for the owners; at most a quarter
-   * of the timeout. A call that is within the owners' mean limit waits for up to twice as long.
+   * The longest wait in the window; at most a quarter of the timeout. A call waits twice as long
+   * for owners whose overload is not sustained.
    */
   private static final long MAX_WAIT_MILLIS = 5_000;
 
-  /** A young call that is far above the limit asks again after about this long. */
-  private static final long MAX_FIRST_DELAY_MILLIS = 1_000;
-
-  /** A refusal takes once to twice this long, so that a caller's retry loop backs off. */
-  private static final long MIN_REFUSAL_MILLIS = 250;
+  /** A retry waits once to twice this long. So does a refusal, so that its caller backs off. */
+  private static final long MIN_DELAY_MILLIS = 250;
 
   /** A longer call waits for a lock, a lost shard or its function, and makes room for others. */
   private static final int MAX_WINDOW_ROUND_TRIP_COUNT = 5;
@@ -58,6 +53,8 @@ public final class Admission {
   private final long maxWaitMillis;
   private Runnable onRefused = () -> {};
   private State state;
+  private int rank;
+  private int retryCount;
   private int pageLimit;
   private long startMillis;
   private boolean wasDeferred;
@@ -78,6 +75,7 @@ public final class Admission {
   public Admission(PeerContext context, int firstRank, long timeoutMillis) {
     this.context = context;
     this.firstRank = firstRank;
+    this.rank = firstRank;
     this.window = context.requester().getCalls();
     this.maxWaitMillis =
         firstRank == SheddingRanks.EXEMPT ? 0 : Math.min(timeoutMillis / 4, MAX_WAIT_MILLIS);
@@ -168,15 +166,14 @@ public final class Admission {
     return switch (state) {
       case EXEMPT -> SheddingRanks.EXEMPT;
       case ADMITTED -> SheddingRanks.ADMITTED;
-      case RANKED -> computeRank(getAgeMillis());
-      case NEW, QUEUED -> firstRank;
+      case NEW, QUEUED, RANKED -> rank;
     };
   }
 
   /** Makes the next step wait, because owners with {@code limit} have rejected a round. */
   public void recordRejection(AdmissionLimit limit) {
     if (firstRank != SheddingRanks.EXEMPT && !isDelegated) {
-      context.requester().getPolicy().setOverloaded(true);
+      context.requester().getPolicy().recordLimit(limit);
     }
     state = State.RANKED;
     rejection = limit;
@@ -246,7 +243,10 @@ public final class Admission {
       refuseCall();
     } else if (state == State.RANKED && rejection != null) {
       deferStep(rejection);
-    } else if (state == State.RANKED && !isDelegated && context.requester().hasRecentOverload()) {
+    } else if (state == State.RANKED
+        && !isDelegated
+        && (retryCount > 0
+            || context.requester().getPolicy().hasRecentLimit(RankClass.findClass(rank)))) {
       queryOwners();
     } else {
       runStep();
@@ -262,20 +262,21 @@ public final class Admission {
       return;
     }
     context.countEvent("admission_queries");
-    int rank = getRank();
     AdmissionQuery query =
         new AdmissionQuery(
             context,
             positions.subList(0, Math.min(positions.size(), Limits.MAX_RECORD_COUNT)),
-            rank,
-            pageLimit,
-            limit -> handleLimit(rank, limit));
+            AdmissionRequest.newBuilder()
+                .setRank(rank)
+                .setPageLimit(pageLimit)
+                .setRetryCount(retryCount)
+                .build(),
+            this::handleLimit);
     wait = query::close;
     query.start();
   }
 
-  private void handleLimit(int rank, @Nullable AdmissionLimit limit) {
-
+  private void handleLimit(@Nullable AdmissionLimit limit) {
     if (limit != null && rank > limit.getMaxRank()) {
       deferStep(limit);
     } else {
@@ -284,17 +285,12 @@ public final class Admission {
     }
   }
 
-  /**
-   * A pause of the owners lowers their limit at once, so only its mean justifies a refusal. Locks
-   * that do not fit may never fit, so their wait is shorter.
-   */
+  /** Locks that do not fit may never fit, so their wait is shorter. */
   private boolean isWaitTooLong(AdmissionLimit limit, long ageMillis) {
-    if (limit.getIsFull()) {
-      return ageMillis >= maxWaitMillis / 2;
-    }
-    return ageMillis >= 2 * maxWaitMillis
-        || computeRank(Math.max(ageMillis, maxWaitMillis))
-            > Math.max(limit.getMaxRank(), limit.getMeanMaxRank());
+    return limit.getIsFull()
+        ? ageMillis >= maxWaitMillis / 2
+        : ageMillis >= 2 * maxWaitMillis
+            || (firstRank > limit.getMaxDeferredRank() && ageMillis >= limit.getMaxWaitMillis());
   }
 
   private void deferStep(AdmissionLimit limit) {
@@ -302,21 +298,19 @@ public final class Admission {
     rejection = null;
     windowTimer.cancel();
     long ageMillis = getAgeMillis();
+    long delayMillis = MIN_DELAY_MILLIS + context.drawDelayMillis(MIN_DELAY_MILLIS);
     if (isWaitTooLong(limit, ageMillis)) {
-      long delayMillis =
-          Math.min(MIN_REFUSAL_MILLIS + context.drawDelayMillis(MIN_REFUSAL_MILLIS), maxWaitMillis);
-      wait = context.schedule(Math.max(delayMillis - ageMillis, 0), this::refuseCall);
+      delayMillis = Math.max(Math.min(delayMillis, maxWaitMillis) - ageMillis, 0);
+      wait = context.schedule(delayMillis, this::refuseCall);
       return;
     }
     context.countEvent("calls_deferred");
-    long dueAgeMillis = AGING_MILLIS * firstRank / Math.max(limit.getMaxRank(), 1) - AGING_MILLIS;
-    long nextAgeMillis =
-        Longs.constrainToRange(
-            dueAgeMillis, ageMillis, ageMillis + Math.max(ageMillis, MAX_FIRST_DELAY_MILLIS));
-    // The margin keeps the ranks of returning calls from gathering at the limit.
-    nextAgeMillis += context.drawDelayMillis(AGING_MILLIS + nextAgeMillis / 2);
-    wait =
-        context.schedule(Math.min(nextAgeMillis, 2 * maxWaitMillis) - ageMillis, this::checkLimit);
+    retryCount++;
+    rank =
+        RankClass.TRANSACTION.interpolateRank(
+            context.environment().random().nextDouble() / retryCount);
+    delayMillis += context.drawDelayMillis(ageMillis / 4 + 1);
+    wait = context.schedule(Math.min(delayMillis, 2 * maxWaitMillis - ageMillis), this::checkLimit);
   }
 
   private void recordDeferral() {
@@ -349,11 +343,6 @@ public final class Admission {
     cancelStep();
     exemptCall();
     onRefused.run();
-  }
-
-  private int computeRank(long ageMillis) {
-    return (int)
-        Math.max(firstRank * AGING_MILLIS / (AGING_MILLIS + ageMillis), SheddingRanks.MIN_RANK);
   }
 
   private int getWeight() {

@@ -32,8 +32,7 @@ final class AdmissionQuery extends RetransmittedCall {
   private static final long LOOKUP_DELAY_MILLIS = 7_000;
 
   private final PeerContext context;
-  private final int rank;
-  private final int pageLimit;
+  private final AdmissionRequest template;
   private final Map<Long, Long> lookupTimesByShard;
   private final Consumer<@Nullable AdmissionLimit> callback;
   private final long requestId;
@@ -44,12 +43,13 @@ final class AdmissionQuery extends RetransmittedCall {
   /**
    * Creates a query whose {@code callback} gets the lowest limit, or null if no shard has one. A
    * shard that stays silent after a lookup of its route has the limit 0.
+   *
+   * @param template the request, without positions
    */
   AdmissionQuery(
       PeerContext context,
       Collection<Long> positions,
-      int rank,
-      int pageLimit,
+      AdmissionRequest template,
       Consumer<@Nullable AdmissionLimit> callback) {
     super(
         context.environment().scheduler(),
@@ -58,18 +58,20 @@ final class AdmissionQuery extends RetransmittedCall {
                 sendCount * RetryPolicy.BACKOFF_MILLIS,
                 context.requester().getPolicy().computeDelayMillis(sendCount)));
     this.context = context;
-    this.rank = rank;
-    this.pageLimit = pageLimit;
+    this.template = template;
     this.lookupTimesByShard = context.requester().getLookupTimesByShard();
     this.callback = callback;
     this.requestId = context.requester().registerHandler(this::handleReply);
     unansweredPositions.addAll(positions);
   }
 
-  /** All shards use one random order of the owners, so that those with equal owners share one. */
+  /**
+   * All shards use one random order of the owners, so that those with equal owners share one. The
+   * client keeps it until a query is unanswered, because each new owner costs a key agreement.
+   */
   @Override
   protected void sendRequests() {
-    HashFunction hash = Hashing.murmur3_32_fixed(context.environment().random().nextInt());
+    HashFunction hash = Hashing.murmur3_32_fixed(context.requester().getOwnerOrderSeed());
     Comparator<Peer> order =
         Comparator.comparing((Peer owner) -> positionsByOwnerKey.containsKey(owner.publicKey()))
             .thenComparingInt(
@@ -82,9 +84,7 @@ final class AdmissionQuery extends RetransmittedCall {
             route.getShard(), context.getMonotonicMillis() + LOOKUP_DELAY_MILLIS);
         Peer owner = Collections.min(route.owners(), order);
         requestsByOwner
-            .computeIfAbsent(
-                owner,
-                unused -> AdmissionRequest.newBuilder().setRank(rank).setPageLimit(pageLimit))
+            .computeIfAbsent(owner, unused -> template.toBuilder())
             .addPositions(position);
       }
     }
@@ -99,6 +99,7 @@ final class AdmissionQuery extends RetransmittedCall {
   /** R11: silence admits nothing, as a first round would add more requests to full queues. */
   @Override
   protected void prepareRetransmission() {
+    context.requester().resetOwnerOrder();
     if (getSendCount() >= MAX_SEND_COUNT) {
       lowestLimit = AdmissionLimit.getDefaultInstance();
       finishQuery();
@@ -155,8 +156,9 @@ final class AdmissionQuery extends RetransmittedCall {
         lookupTimesByShard.remove(route.getShard());
       }
     }
-    if (unansweredPositions.isEmpty() || (lowestLimit != null && lowestLimit.getMaxRank() < rank)) {
-      context.requester().getPolicy().setOverloaded(lowestLimit != null);
+    if (unansweredPositions.isEmpty()
+        || (lowestLimit != null && lowestLimit.getMaxRank() < template.getRank())) {
+      context.requester().getPolicy().recordLimit(lowestLimit);
       finishQuery();
     }
   }

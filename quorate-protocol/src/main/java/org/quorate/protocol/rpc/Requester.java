@@ -38,6 +38,7 @@ public final class Requester {
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
 
   private final @Nullable Peer localNode;
+  private @Nullable Integer ownerOrderSeed;
 
   /** Creates the requester of a client. */
   public Requester(Environment environment) {
@@ -91,6 +92,18 @@ public final class Requester {
   /** Returns the monotonic time of the next route lookup of each shard that answers no query. */
   Map<Long, Long> getLookupTimesByShard() {
     return lookupTimesByShard;
+  }
+
+  /** Returns the seed of the order in which queries for admission select an owner. */
+  int getOwnerOrderSeed() {
+    if (ownerOrderSeed == null) {
+      ownerOrderSeed = environment.random().nextInt();
+    }
+    return ownerOrderSeed;
+  }
+
+  void resetOwnerOrder() {
+    ownerOrderSeed = null;
   }
 
   public ShardLatencies getShardLatencies() {

@@ -1,6 +1,10 @@
 package org.quorate.protocol.rpc;
 
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.SheddingRanks.RankClass;
 import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.wire.AdmissionLimit;
 
 /** When one peer sends a request again. Its delays grow when either end falls behind (R11). */
 public final class RetryPolicy {
@@ -9,12 +13,16 @@ public final class RetryPolicy {
 
   private static final long MAX_DELAY_MILLIS = 1_500;
 
-  /** How long a report of an overload holds, unless the owners withdraw it. */
-  private static final long OVERLOAD_MEMORY_MILLIS = 30_000;
+  /** How long the limit of a sustained overload holds, unless the owners withdraw it. */
+  private static final long SUSTAINED_MEMORY_MILLIS = 30_000;
+
+  /** Any other limit is probably that of a stall, and a query costs a call a round trip. */
+  private static final long TRANSIENT_MEMORY_MILLIS = 3_000;
 
   private final Environment environment;
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
-  private long overloadExpiryMillis = Long.MIN_VALUE;
+  private boolean limitsOnlyReads;
+  private long limitExpiryMillis = Long.MIN_VALUE;
 
   /** Creates a policy with no round-trip sample. */
   public RetryPolicy(Environment environment) {
@@ -52,13 +60,29 @@ public final class RetryPolicy {
     return Math.max(computeDelayMillis(sendCount), sendCount >= 3 ? BACKOFF_MILLIS : 0);
   }
 
-  /** Records whether the owners that have just answered limit new calls. */
-  public void setOverloaded(boolean isOverloaded) {
-    overloadExpiryMillis =
-        isOverloaded ? environment.getMonotonicMillis() + OVERLOAD_MEMORY_MILLIS : Long.MIN_VALUE;
+  /** Records the limit of the owners that have just answered, or that they have none. */
+  public void recordLimit(@Nullable AdmissionLimit limit) {
+    if (limit == null) {
+      limitExpiryMillis = Long.MIN_VALUE;
+      return;
+    }
+    limitsOnlyReads =
+        Math.min(limit.getMaxRank(), limit.getMaxDeferredRank())
+            == RankClass.TRANSACTION.getMaxRank();
+    limitExpiryMillis =
+        environment.getMonotonicMillis()
+            + (limit.getMaxDeferredRank() < SheddingRanks.MAX_RANK
+                ? SUSTAINED_MEMORY_MILLIS
+                : TRANSIENT_MEMORY_MILLIS);
+  }
+
+  /** Returns whether the owners have recently limited calls of {@code rankClass}. */
+  boolean hasRecentLimit(RankClass rankClass) {
+    return environment.getMonotonicMillis() < limitExpiryMillis
+        && (rankClass == RankClass.READ || !limitsOnlyReads);
   }
 
   boolean hasRecentOverload() {
-    return environment.getMonotonicMillis() < overloadExpiryMillis;
+    return hasRecentLimit(RankClass.TRANSACTION);
   }
 }

@@ -33,6 +33,16 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public void setMaxRank(int maxRank) {
+    delegate.setMaxRank(maxRank);
+  }
+
+  @Override
+  public int getRepresentedCount() {
+    return delegate.getRepresentedCount();
+  }
+
+  @Override
   public void prioritizeSender(Peer peer) {
     delegate.prioritizeSender(peer);
   }

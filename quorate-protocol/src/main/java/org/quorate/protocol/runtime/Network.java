@@ -34,9 +34,23 @@ public interface Network {
     return Principal.ADMINISTRATOR;
   }
 
-  /** Returns how long the message that is being handled has waited in the inbound queue. */
+  /**
+   * Returns how long the message that is being handled has waited in the inbound queue. It is
+   * negative for a message above {@link #setMaxRank} that has bypassed a backlog.
+   */
   default long getQueueDelayMillis() {
     return 0;
+  }
+
+  /** Serves datagrams above the shedding rank {@code maxRank} last, and may drop them unread. */
+  default void setMaxRank(int maxRank) {}
+
+  /**
+   * Returns 1, or for a message above that rank, how many such datagrams have arrived since the
+   * previous one was served.
+   */
+  default int getRepresentedCount() {
+    return 1;
   }
 
   /** Serves the datagrams of the co-owner {@code peer} before those of clients. */

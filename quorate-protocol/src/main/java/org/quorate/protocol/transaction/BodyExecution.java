@@ -131,7 +131,10 @@ final class BodyExecution implements TransactionContext {
           call.getFunctionTimer().startInterval();
           onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
         };
-    call.runAdmittedStep(CallState.READING, allKeys, () -> readKeys(allKeys, deliverRecords));
+    call.runAdmittedStep(
+        CallState.READING,
+        Sets.union(allKeys, declaredKeys),
+        () -> readKeys(allKeys, deliverRecords));
   }
 
   @Override

@@ -173,7 +173,7 @@ public final class ClientSession implements MessageHandler {
     Environment environment = context.environment();
     environment.load().addSample(sender, environment.network().getQueueDelayMillis());
     if (message.hasAdmissionLimit()) {
-      context.requester().getPolicy().setOverloaded(true);
+      context.requester().getPolicy().recordLimit(message.getAdmissionLimit());
     } else if (!context.routes().isReplaced(message.getOutcomeOrigin())) {
       context.requester().dispatchReply(sender, message);
     }

@@ -32,6 +32,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.SheddingRanks.RankClass;
 import org.quorate.protocol.Staleness;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
@@ -167,7 +168,7 @@ public final class Coordinator {
     }
     Deadline deadline = new Deadline(timeoutMillis, () -> callback.accept(null));
     Admission admission =
-        new Admission(context, computeSheddingRank(keys.hashCode()), timeoutMillis);
+        new Admission(context, computeSheddingRank(RankClass.READ, keys.hashCode()), timeoutMillis);
     admission.setRefusalHandler(deadline::expire);
     OrderedRead read =
         new OrderedRead(
@@ -204,7 +205,10 @@ public final class Coordinator {
         context.environment().network().getLocalPrincipal(), request.partition());
     Deadline deadline = new Deadline(timeoutMillis, () -> callback.accept(null));
     Admission admission =
-        new Admission(context, computeSheddingRank(request.partition().hashCode()), timeoutMillis);
+        new Admission(
+            context,
+            computeSheddingRank(RankClass.READ, request.partition().hashCode()),
+            timeoutMillis);
     admission.setRefusalHandler(deadline::expire);
     PartitionRead read =
         new PartitionRead(
@@ -400,7 +404,7 @@ public final class Coordinator {
     TransactionCall call =
         new TransactionCall(
             context, id, isFirstUse, timeoutMillis, configureCall(spec, watched), onResult);
-    int rank = computeSheddingRank(Arrays.hashCode(id.toByteArray()));
+    int rank = computeSheddingRank(RankClass.TRANSACTION, Arrays.hashCode(id.toByteArray()));
     call.setAdmission(new Admission(context, rank, timeoutMillis));
     unfinishedAborts.removeId(id);
     call.setUnfinishedAbortListener(() -> unfinishedAborts.addId(id));
@@ -566,10 +570,10 @@ public final class Coordinator {
   }
 
   /** The rank depends on the time too, so that a repeated call gets another one. */
-  private int computeSheddingRank(int callHash) {
+  private int computeSheddingRank(RankClass rankClass, int callHash) {
     return isExemptFromShedding
         ? SheddingRanks.EXEMPT
-        : SheddingRanks.computeRank(context.clock().getTimestamp() + callHash);
+        : SheddingRanks.computeRank(rankClass, context.clock().getTimestamp() + callHash);
   }
 
   private void connect(List<String> keys, long timeoutMillis, Consumer<Boolean> callback) {

@@ -34,7 +34,7 @@ class SupersededStepTest {
     sendAdmissionReplies(
         owners,
         AdmissionReply.newBuilder()
-            .setLimit(AdmissionLimit.newBuilder().setMeanMaxRank(SheddingRanks.MAX_RANK)));
+            .setLimit(AdmissionLimit.newBuilder().setMaxDeferredRank(SheddingRanks.MAX_RANK)));
     owners.advanceTime(IdRenewal.INTERVAL_MILLIS / 2);
 
     // The attempt that renews the ID fails while the commit waits for its admission.

@@ -77,6 +77,26 @@ class CpuOverloadScenarioTest extends Scenario {
     assertThat(countCommits(calls)).isEqualTo(calls.size());
   }
 
+  @Test
+  void refusesSnapshotsBeforeTransactions() {
+    startCluster(3);
+    Iterator<SimulatedClient> clients = Iterators.cycle(addClients(50));
+    cluster.setCpuSlowdowns(List.of(2 * CPU_SLOWDOWN));
+    List<Call> calls = new ArrayList<>();
+
+    List<String> keys = IntStream.range(0, 16).mapToObj(index -> "read/" + index).toList();
+    for (int index = 0; index < 6_000; index++) {
+      clients.next().startSnapshot(keys);
+      if (index % 50 == 0) {
+        calls.add(startInsert(clients.next()));
+      }
+      cluster.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(countCommits(calls)).isEqualTo(calls.size());
+    assertThat(cluster.sumCounters().get("calls_shed")).isGreaterThan(2_000);
+  }
+
   /** One batch of datagrams takes these nodes about a second. */
   @Test
   void verySlowNodesSettleEveryIdOfFloodAndServeAgain() {

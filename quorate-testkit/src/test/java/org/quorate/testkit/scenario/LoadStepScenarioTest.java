@@ -10,10 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
-import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** A step to 20 times a load that the nodes serve, from clients that have met no limit yet. */
@@ -31,9 +29,8 @@ class LoadStepScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "overload-collapse", withExceptions = KnownBugError.class)
   void keepsCommittingAfterStepFromManyClients() {
-    KnownBugError.throwIf(countCommitsAfterStep(4_000, 2) <= STEP_SECONDS * SERVED_RATE / 2);
+    assertThat(countCommitsAfterStep(4_000, 2)).isGreaterThan(STEP_SECONDS * SERVED_RATE / 2);
   }
 
   /**

@@ -26,6 +26,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.commit.CommitStep;
+import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -48,7 +49,12 @@ class OverloadScenarioTest extends Scenario {
     startCluster(7);
     SimulatedClient client = addClient();
     client.setStepListener(
-        step -> client.getSession().getRequester().getPolicy().setOverloaded(true));
+        step ->
+            client
+                .getSession()
+                .getRequester()
+                .getPolicy()
+                .recordLimit(AdmissionLimit.getDefaultInstance()));
     List<Envelope> requests = watchMessages(Messages.LOCK_REQUEST);
 
     assertCommitted(startTransaction(client, createReadAndCommit(KEY, createBlindPut("9"))));
@@ -63,7 +69,7 @@ class OverloadScenarioTest extends Scenario {
     startLoadedCluster();
     SimulatedClient client = addClient();
     startSustainedOverload();
-    runLoadUntilMeanLimitsAreZero();
+    runLoadUntilOverloadIsSustained();
     List<Envelope> votes = watchMessages(VOTES.and(matchRecipients(client)));
     Call withRead = startCommit(client, createBlindPut("8"));
     Call withoutRead = startCommit(client, createCheckedPut("8"));
@@ -168,6 +174,21 @@ class OverloadScenarioTest extends Scenario {
     assertThat(countCommits(calls)).isEqualTo(calls.size());
   }
 
+  @Test
+  void newClientSendsNoQueryIfOnlyMinorityIsBehind() {
+    startLoadedCluster();
+    setQueueDelay(List.of(nodeA), LONG_DELAY);
+    runLoad(6_000);
+    List<Envelope> queries = watchMessages(sent -> sent.message().hasAdmissionRequest());
+
+    for (SimulatedClient client : addClients(5)) {
+      assertCommitted(startCommit(client, createBlindPut("9")));
+      assertCommitted(startCommit(client, createBlindPut("8")));
+    }
+
+    assertThat(queries).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void settlesShedIdThatOneOwnerHasLockedAfterItsClientVanishes(boolean isGrantLate) {
@@ -216,7 +237,7 @@ class OverloadScenarioTest extends Scenario {
     TransactionBody body =
         hasRead ? createReadAndCommit(KEY, APPEND) : transaction -> transaction.commit(APPEND);
     startSustainedOverload();
-    runLoadUntilMeanLimitsAreZero();
+    runLoadUntilOverloadIsSustained();
     List<Envelope> notices = watchMessages(sent -> sent.message().hasDelegationNotice());
 
     Call first = startTransaction(member, body);
@@ -390,15 +411,17 @@ class OverloadScenarioTest extends Scenario {
     runLoad(5_000);
   }
 
-  /** A call waits instead of being refused while any owner's mean limit could admit it. */
-  private void runLoadUntilMeanLimitsAreZero() {
+  /** A call waits instead of being refused until the owners report a sustained overload. */
+  private void runLoadUntilOverloadIsSustained() {
     List<Envelope> replies =
         watchMessages(
             sent ->
                 sent.message().getAdmissionReply().hasLimit()
-                    && sent.message().getAdmissionReply().getLimit().getMeanMaxRank() == 0);
+                    && sent.message().getAdmissionReply().getLimit().getMaxDeferredRank() == 0);
     for (int second = 0; countSenders(replies) < cluster.getNodes().size(); second++) {
-      assertThat(second).as("seconds until every mean limit is 0").isLessThan(30);
+      assertThat(second)
+          .as("seconds until every owner reports a sustained overload")
+          .isLessThan(30);
       runLoad(1_000);
     }
   }

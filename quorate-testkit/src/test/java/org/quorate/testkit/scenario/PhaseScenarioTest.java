@@ -13,6 +13,7 @@ import org.quorate.protocol.transaction.CallOptions;
 import org.quorate.protocol.transaction.CallSpec;
 import org.quorate.protocol.transaction.PhaseObserver;
 import org.quorate.protocol.transaction.PhaseObserver.Phase;
+import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -33,7 +34,11 @@ class PhaseScenarioTest extends ShardedScenario {
     startShardedCluster(createSettings());
     SimulatedClient client = expected == Phase.ROUTE ? cluster.addClient() : addClient();
     TransactionId id = client.createTransactionId();
-    client.getSession().getRequester().getPolicy().setOverloaded(expected == Phase.ADMISSION);
+    client
+        .getSession()
+        .getRequester()
+        .getPolicy()
+        .recordLimit(expected == Phase.ADMISSION ? AdmissionLimit.getDefaultInstance() : null);
     MessageRule requests = holdMessages(matchKind(kind).and(matchSenders(client)));
 
     CallSpec transfer =

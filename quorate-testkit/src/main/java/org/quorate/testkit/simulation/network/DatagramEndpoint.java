@@ -104,6 +104,7 @@ public final class DatagramEndpoint extends SimulatedEndpoint {
     receivePacket(
         source,
         datagram.length,
+        DatagramTransport.parseRank(datagram),
         () -> {
           senderHost = sender;
           transport.receiveDatagram(source, datagram);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.runtime.SimulatedProcess;
@@ -29,9 +30,11 @@ public final class DirectEndpoint extends SimulatedEndpoint {
   private static final class Bundle {
     private final List<Message> messages = new ArrayList<>(2);
     private int byteCount;
+    private int rank = SheddingRanks.MAX_RANK;
 
     void addMessage(Message message) {
       messages.add(message);
+      rank = Math.min(rank, SheddingRanks.getRank(message));
       byteCount += message.getSerializedSize();
     }
   }
@@ -91,6 +94,7 @@ public final class DirectEndpoint extends SimulatedEndpoint {
       endpoint.receivePacket(
           sender.address(),
           bundle.byteCount,
+          bundle.byteCount <= DATAGRAM_PAYLOAD_BYTES ? bundle.rank : SheddingRanks.EXEMPT,
           () -> bundle.messages.forEach(message -> endpoint.receiveMessage(host, sender, message)));
     }
   }

@@ -74,6 +74,16 @@ public abstract class SimulatedEndpoint implements Network {
   }
 
   @Override
+  public final void setMaxRank(int maxRank) {
+    inbound.setMaxRank(maxRank);
+  }
+
+  @Override
+  public final int getRepresentedCount() {
+    return inbound.getRepresentedCount();
+  }
+
+  @Override
   public final void prioritizeSender(Peer peer) {
     inbound.prioritizeSource(peer.address());
   }
@@ -115,14 +125,14 @@ public abstract class SimulatedEndpoint implements Network {
   }
 
   /** Runs {@code delivery} for an arriving packet, unless the inbound queue drops it. */
-  final void receivePacket(InetSocketAddress source, int byteCount, Runnable delivery) {
+  final void receivePacket(InetSocketAddress source, int byteCount, int rank, Runnable delivery) {
     if (host.getCpuSlowdown() == 0) {
       process.execute(delivery);
     } else if (process.isPaused()) {
       // The packet waits in the socket buffer, where its time is not measured.
-      process.execute(() -> receivePacket(source, byteCount, delivery));
+      process.execute(() -> receivePacket(source, byteCount, rank, delivery));
     } else if (process.isAlive()) {
-      inbound.addDatagram(source, delivery, byteCount, process.getMonotonicMillis());
+      inbound.addDatagram(source, delivery, byteCount, rank, process.getMonotonicMillis());
       scheduleBatch();
     }
   }

@@ -1,0 +1,3 @@
+# Admission without a standing queue
+
+This replaces the ageing ranks and the limiter of [waiting for admission](admission.md).
