@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.ShardRoute;
@@ -101,7 +102,9 @@ final class OutageDriver {
         .fetchRoutes()
         .thenCompose(
             fetched -> {
-              routes = fetched;
+              boolean needsAllRoutes =
+                  workload.outages().hasClients() || nodes.getRunningNodes().isEmpty();
+              routes = needsAllRoutes ? fetched : selectLocalRoutes(fetched);
               return Futures.waitMillis(
                   scheduler, workload.getRemainingMillis(startMicros - PROBE_MICROS));
             })
@@ -139,6 +142,15 @@ final class OutageDriver {
                 observer.measureRepairMillis(
                     outage.kind() == RepairProfile.Kind.REPLACE ? victims : Set.of()))
         .thenAccept(measurements.getHistogram(name + ".repair")::addLatency);
+  }
+
+  /** If every machine asked every owner, the status requests alone would overload the nodes. */
+  private List<ShardRoute> selectLocalRoutes(List<ShardRoute> allRoutes) {
+    Set<InetSocketAddress> addresses =
+        nodes.getRunningNodes().values().stream().map(Peer::address).collect(Collectors.toSet());
+    return allRoutes.stream()
+        .filter(route -> route.owners().stream().map(Peer::address).anyMatch(addresses::contains))
+        .toList();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The outage starts with the replies so far.
@@ -250,13 +262,13 @@ final class OutageDriver {
     measurements
         .getHistogram(name + ".end")
         .addLatency(workload.getElapsedMillis(measurement.startMicros()));
-    lostRoutes.forEach(route -> measurements.addCount(name + ".lost_shard." + route.getShard(), 1));
     // Each machine records the shards of its own victims, whose return it knows.
     List<Long> ownShards =
         lostRoutes.stream()
             .filter(route -> !Collections.disjoint(route.owners(), victims))
             .map(ShardRoute::getShard)
             .toList();
+    ownShards.forEach(shard -> measurements.addCount(name + ".lost_shard." + shard, 1));
     long endMicros = workload.getMicros();
     workload
         .recorder()

@@ -71,6 +71,10 @@ public final class OutageLog {
     keysByClient.put(client.getId(), client.getPublicKey());
   }
 
+  boolean hasClients() {
+    return !keysByClient.isEmpty();
+  }
+
   List<ClientRange> listCutOffClients(Entry entry) {
     return keysByClient.entrySet().stream()
         .filter(client -> entry.cutsOffClient(client.getValue()))
