@@ -16,6 +16,12 @@ final class CongestionWindow {
   /** A repair must finish even on a link that is always busy. */
   private static final int MIN_BACKGROUND_CHUNKS_PER_SECOND = 20;
 
+  /**
+   * In the slow start of a background transfer, a round has at least this many samples. With fewer,
+   * jitter looks like the small queue to which it yields, and the window stays small for long.
+   */
+  private static final int MIN_BACKGROUND_ROUND_SAMPLE_COUNT = 12;
+
   private static final double DECREASE_FACTOR = 0.7;
   private static final double TOLERATED_LOSS_RATE = 0.06;
   private static final double MAX_EXCESS_LOSSES = 4;
@@ -47,6 +53,7 @@ final class CongestionWindow {
   private long minRttMillis = Long.MAX_VALUE;
   private long roundMinRttMillis = Long.MAX_VALUE;
   private long roundStartMillis;
+  private int roundSampleCount;
   private int timeoutCount;
 
   CongestionWindow(long nowMillis) {
@@ -88,6 +95,7 @@ final class CongestionWindow {
     long sentMillis = nowMillis - rttMillis;
     if (sentMillis > decreaseMillis) {
       roundMinRttMillis = Math.min(roundMinRttMillis, rttMillis);
+      roundSampleCount++;
       if (windowLimited) {
         // Each round doubles the window in slow start. Afterwards it adds window^0.75 / 4: under
         // 1 chunk on a slow shared uplink, and 44 at a window of 1,000.
@@ -95,7 +103,10 @@ final class CongestionWindow {
             slowStart ? chunkCount : chunkCount / (4 * Math.sqrt(Math.sqrt(windowChunks)));
         windowChunks = Math.min(MAX_CHUNKS, windowChunks + increase);
       }
-      if (sentMillis > roundStartMillis) {
+      if (sentMillis > roundStartMillis
+          && (!isBackground
+              || !slowStart
+              || roundSampleCount >= MIN_BACKGROUND_ROUND_SAMPLE_COUNT)) {
         finishRound(nowMillis);
       }
     }
@@ -149,6 +160,7 @@ final class CongestionWindow {
     }
     roundStartMillis = nowMillis;
     roundMinRttMillis = Long.MAX_VALUE;
+    roundSampleCount = 0;
     windowLimited = false;
   }
 

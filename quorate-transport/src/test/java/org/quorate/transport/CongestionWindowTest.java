@@ -40,6 +40,20 @@ class CongestionWindowTest {
     assertThat(measureWindow()).isEqualTo(2 * CongestionWindow.INITIAL_CHUNKS);
   }
 
+  @Test
+  void backgroundSlowStartOutlastsOneSlowRoundTrip() {
+    window.setBackground(true);
+    measureWindow();
+    window.recordAck(4, 300, 300);
+    measureWindow();
+
+    window.recordAck(4, 300, 700);
+    measureWindow();
+    window.recordAck(4, 360, 1_100);
+
+    assertThat(measureWindow()).isEqualTo(CongestionWindow.INITIAL_CHUNKS + 12);
+  }
+
   private void recordLosses(int chunksPerLoss) {
     for (int index = 1; index <= 1_000; index++) {
       if (index % chunksPerLoss == 0) {

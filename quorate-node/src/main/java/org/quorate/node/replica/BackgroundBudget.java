@@ -31,6 +31,12 @@ public final class BackgroundBudget {
   /** Waiting this long is worth one level of priority, so that no page starves. */
   private static final long PRIORITY_STEP_MILLIS = 5_000;
 
+  private static final int REPAIR_SHARE_PERCENT = 50;
+  private static final int SHARE_PERCENT = 25;
+
+  /** Overload leaves a repair this share, because a second failure does not wait for it to end. */
+  private static final int MIN_REPAIR_SHARE_PERCENT = 25;
+
   private static final long MAX_PAUSE_MILLIS = 500;
   private static final long MAX_CREDIT_MILLIS = 20;
 
@@ -72,6 +78,11 @@ public final class BackgroundBudget {
         : REPAIR + ownerCount - source.getQuorumSize();
   }
 
+  /** Returns whether {@code priority} is that of a shard which lacks an owner or its quorum. */
+  public static boolean isRepair(int priority) {
+    return priority < MOVE;
+  }
+
   /** Runs {@code work}, which handles about one page, in a later task. */
   public void submitTask(int priority, Runnable work) {
     submitTask(priority, Runnable::run, work);
@@ -110,7 +121,10 @@ public final class BackgroundBudget {
     long startMillis = scheduler.getMonotonicMillis();
     task.work().run();
     long endMillis = scheduler.getMonotonicMillis();
-    long sharePercent = load.scaleBudget(task.priority() < MOVE ? 50 : 25);
+    long sharePercent =
+        isRepair(task.priority())
+            ? Math.max(load.scaleBudget(REPAIR_SHARE_PERCENT), MIN_REPAIR_SHARE_PERCENT)
+            : load.scaleBudget(SHARE_PERCENT);
     // A late timer is made up for, or its delay would limit a series of short tasks.
     long creditMillis = Longs.constrainToRange(startMillis - dueMillis, 0, MAX_CREDIT_MILLIS);
     pauseEndMillis =

@@ -16,6 +16,7 @@ import org.quorate.node.replica.ForkGuard;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.protocol.Epochs;
+import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
@@ -45,8 +46,12 @@ public final class CopyManager {
 
   private static final int MAX_COPY_COUNT = 256;
 
-  /** With one page for each source, these fit the transport's 12 MiB for incoming transfers. */
-  private static final int MAX_EXTRA_PAGE_COUNT = 20;
+  /**
+   * With one page for each source, these fit the transport's memory for incoming transfers. A page
+   * takes two round trips on a lossy path, so they carry 10 MB/s at round trips of 500 ms.
+   */
+  private static final int MAX_EXTRA_PAGE_COUNT =
+      HeapLimits.scaleBytes(42L * CopyServer.PAGE_BYTES) / CopyServer.PAGE_BYTES;
 
   private record CopyId(Route source, long shard) {}
 

@@ -1,7 +1,10 @@
 package org.quorate.node.sync;
 
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +19,7 @@ import org.quorate.node.state.RecordCodec;
 import org.quorate.node.state.Region;
 import org.quorate.node.state.RowStore;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.ChangeCursor;
 import org.quorate.protocol.wire.DeltaReply;
 import org.quorate.protocol.wire.DeltaRequest;
 import org.quorate.protocol.wire.Record;
@@ -28,6 +32,9 @@ final class DeltaPages {
 
   /** An owner whose disk is slow has to keep answering, or a resumption would omit it. */
   private static final long MAX_BATCH_MILLIS = 20;
+
+  /** With the handoff, a request with this many digests fits the first flight of a transfer. */
+  private static final int MAX_DIGEST_COUNT = 1_024;
 
   /** The rows at one stored position, which move in one page. */
   private record Changes(Set<Region> committed, List<LiveRow> pending) {
@@ -42,10 +49,39 @@ final class DeltaPages {
   static void addChangedRows(ShardContext context, DeltaRequest request, DeltaReply.Builder reply) {
     long deadlineMillis = context.getMonotonicMillis() + MAX_BATCH_MILLIS;
     addRows(context.rows(), request, reply);
+    omitHeldRows(request, reply);
     if (request.getAcceptsOutlines()) {
       DeltaOutlines.omitValues(reply);
       addFollowingPages(context, request, reply, deadlineMillis);
     }
+  }
+
+  /**
+   * Lists in {@code request} the rows that this node would send for it from {@code ownCursor}.
+   * Co-owners hold nearly the same rows, so the reply has only those of the requests in flight.
+   */
+  static void listHeldRows(RowStore store, ChangeCursor ownCursor, DeltaRequest.Builder request) {
+    if (store.getChangeLog().covers(ownCursor)) {
+      DeltaReply.Builder page = DeltaReply.newBuilder();
+      addRows(store, request.clone().setCursor(ownCursor).build(), page);
+      for (Row row : Iterables.limit(page.getRowsList(), MAX_DIGEST_COUNT)) {
+        request.addHeldRowDigests(computeDigest(row));
+      }
+    }
+  }
+
+  /** R5: the merge of a row that equals the recipient's own would change nothing. */
+  private static void omitHeldRows(DeltaRequest request, DeltaReply.Builder reply) {
+    if (request.getHeldRowDigestsCount() > 0) {
+      Set<Long> heldDigests = new HashSet<>(request.getHeldRowDigestsList());
+      List<Row> rows = new ArrayList<>(reply.getRowsList());
+      rows.removeIf(row -> heldDigests.contains(computeDigest(row)));
+      reply.clearRows().addAllRows(rows);
+    }
+  }
+
+  private static long computeDigest(Row row) {
+    return Hashing.farmHashFingerprint64().hashBytes(row.toByteArray()).asLong();
   }
 
   /** Saves a round trip for each further page whose outlines are short. */
@@ -130,7 +166,7 @@ final class DeltaPages {
 
   /** Returns the request for the page after {@code reply}, which has a next start. */
   static DeltaRequest.Builder createNextRequest(DeltaRequest.Builder request, DeltaReply reply) {
-    request.setStart(reply.getNextStart()).clearStartAttemptId();
+    request.setStart(reply.getNextStart()).clearStartAttemptId().clearHeldRowDigests();
     return reply.hasNextStartAttemptId()
         ? request.setStartAttemptId(reply.getNextStartAttemptId())
         : request;

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.replica.BackgroundBudget;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.OutcomeBlocks;
 import org.quorate.node.state.RecordTable;
@@ -38,10 +39,15 @@ import org.quorate.protocol.wire.Record;
 final class RangePull {
 
   private static final int INITIAL_WINDOW_PAGE_COUNT = 4;
-  static final int MAX_WINDOW_PAGE_COUNT = 16;
+
+  /** These pages fit the half of the transport's memory that one peer may use. */
+  static final int MAX_WINDOW_PAGE_COUNT = 22;
 
   /** A page that is merged later than this halves the window, which keeps the queues short. */
   private static final long SLOW_PAGE_MILLIS = 5_000;
+
+  /** A page that waits this long for its merge shows that this node is the limit, not the path. */
+  private static final long MAX_MERGE_WAIT_MILLIS = 500;
 
   /** The most records that one task merges. */
   private static final int TASK_RECORD_COUNT = 64;
@@ -63,6 +69,7 @@ final class RangePull {
 
   private @Nullable ChangeCursor cursor;
   private @Nullable ChangeCursor latestCursor;
+  private boolean isRepair;
   private boolean isClosed;
   private long fullPageMillis = Long.MAX_VALUE;
 
@@ -133,9 +140,12 @@ final class RangePull {
   }
 
   private void requestPages() {
+    int scaledCount =
+        Math.max(
+            context.peer().environment().load().scaleBudget(windowPageCount),
+            isRepair ? Math.min(windowPageCount, INITIAL_WINDOW_PAGE_COUNT) : 1);
     // The cursor must precede every page, so the page that fetches it is requested alone.
-    int maxPageCount =
-        cursor == null ? 1 : context.peer().environment().load().scaleBudget(windowPageCount);
+    int maxPageCount = cursor == null ? 1 : scaledCount;
     while (ranges.hasQueuedRange()
         && callsByPage.size() < maxPageCount
         && (callsByPage.isEmpty() || pagePermits.tryAcquire())) {
@@ -210,6 +220,8 @@ final class RangePull {
         && page.stream().mapToLong(Range::byteCount).sum() > CopyServer.PAGE_BYTES / 2) {
       fullPageMillis = context.getMonotonicMillis() - sentMillis;
     }
+    long arrivalMillis = context.getMonotonicMillis();
+    isRepair = BackgroundBudget.isRepair(reply.getPriority());
     latestCursor = reply.getCursor();
     if (cursor == null) {
       cursor = latestCursor;
@@ -220,7 +232,11 @@ final class RangePull {
     Lists.partition(reply.getRecordsList(), TASK_RECORD_COUNT)
         .forEach(records -> steps.add(() -> mergeRecords(records)));
     reply.getOutcomeBlocksList().forEach(block -> steps.add(() -> mergeOutcomes(block)));
-    steps.add(() -> compareParts(page, sentMillis, reply));
+    steps.add(
+        () -> {
+          resizeWindow(sentMillis, arrivalMillis);
+          compareParts(page, reply);
+        });
     for (Runnable step : steps) {
       if (reply.getSerializedSize() <= CopyServer.SMALL_REPLY_BYTES) {
         runUnlessClosed(step);
@@ -259,12 +275,18 @@ final class RangePull {
     }
   }
 
-  private void compareParts(List<Range> page, long sentMillis, RangeReply reply) {
-    windowPageCount =
-        context.getMonotonicMillis() - sentMillis > SLOW_PAGE_MILLIS
-            ? Math.max(1, windowPageCount / 2)
-            : Math.min(MAX_WINDOW_PAGE_COUNT, windowPageCount + 2);
+  private void resizeWindow(long sentMillis, long arrivalMillis) {
+    long nowMillis = context.getMonotonicMillis();
+    if (nowMillis - sentMillis > SLOW_PAGE_MILLIS) {
+      windowPageCount = Math.max(1, windowPageCount / 2);
+    } else if (nowMillis - arrivalMillis > MAX_MERGE_WAIT_MILLIS) {
+      windowPageCount = Math.max(1, windowPageCount - 1);
+    } else {
+      windowPageCount = Math.min(MAX_WINDOW_PAGE_COUNT, windowPageCount + 2);
+    }
+  }
 
+  private void compareParts(List<Range> page, RangeReply reply) {
     boolean hasRows = reply.getRecordsCount() + reply.getOutcomeBlocksCount() > 0;
     if (hasRows && template.getIsRecovery()) {
       // Recoveries share no permits, so only those whose pages are empty get a large window.

@@ -173,6 +173,11 @@ final class ShardCopy {
     return holdsSourceState(Replica::isActive);
   }
 
+  /** Returns whether this node holds the state of the source configuration too. */
+  boolean isCoOwner() {
+    return !isBackfill && holdsSourceState(Replica::holdsState);
+  }
+
   boolean isJoining() {
     return joiningReplica != null;
   }

@@ -31,6 +31,9 @@ final class SourceCopy {
   /** A final delta that is incomplete after this long leaves its backlog to a comparison. */
   private static final long MAX_FINAL_DELTA_MILLIS = 2_000;
 
+  /** A new owner lacks every changed row, so a comparison saves it nothing on a short delta. */
+  private static final int MIN_LONG_DELTA_PAGE_COUNT = 4;
+
   private final ShardContext context;
   private final ShardCopy parent;
   private final Peer source;
@@ -41,12 +44,16 @@ final class SourceCopy {
   /** The cursor of the last finished pull, which precedes every page of the next. */
   private @Nullable ChangeCursor latestCursor;
 
+  /** This node's own cursor from when it requested {@link #cursor}. */
+  private ChangeCursor ownCursor = ChangeCursor.getDefaultInstance();
+
   private Timer timer = Timer.NONE;
 
   private @Nullable RangePull latestPull;
   private long fullPageMillis = Long.MAX_VALUE;
   private boolean isResponsive;
   private boolean isIdle;
+  private int deltaPageCount;
 
   /**
    * True once a background delta has outlasted its interval. Comparisons then replace those deltas,
@@ -98,6 +105,7 @@ final class SourceCopy {
     latestCursor = null;
     cursor = null;
     isResponsive = false;
+    ownCursor = renewOwnCursor();
     probeSource(pull -> continueCopy());
   }
 
@@ -143,16 +151,22 @@ final class SourceCopy {
       if (!isFinal && hasSlowDeltas) {
         // Without an earlier cursor, the comparison starts with a current one.
         latestCursor = null;
+        ownCursor = renewOwnCursor();
         compareAll();
         return;
       }
       long startMillis = context.getMonotonicMillis();
+      deltaPageCount = 0;
       pullDelta(
           cursor,
           reply -> {
             parent.mergeDelta(reply);
             long elapsedMillis = context.getMonotonicMillis() - startMillis;
-            if (isFinal && reply.hasNextStart() && elapsedMillis > MAX_FINAL_DELTA_MILLIS) {
+            boolean isLong = ++deltaPageCount >= MIN_LONG_DELTA_PAGE_COUNT || parent.isCoOwner();
+            if (isFinal
+                && isLong
+                && reply.hasNextStart()
+                && elapsedMillis > MAX_FINAL_DELTA_MILLIS) {
               skipBacklog(reply.getCursor());
             } else if (!isFinal
                 && elapsedMillis > DELTA_INTERVAL_MILLIS
@@ -195,6 +209,13 @@ final class SourceCopy {
             .setCursor(since)
             .setStart(Shards.getStart(shard));
     Handoff handoff = parent.getHandoff();
+    if (handoff != null) {
+      request.setHandoff(handoff);
+    }
+    if (parent.isCoOwner()) {
+      DeltaPages.listHeldRows(context.rows(), ownCursor, request);
+    }
+    ChangeCursor nextOwnCursor = renewOwnCursor();
     timer =
         new DeltaPull(
                 context,
@@ -204,10 +225,15 @@ final class SourceCopy {
                   if (next == null) {
                     retryLater();
                   } else {
+                    ownCursor = nextOwnCursor;
                     onSuccess.accept(next);
                   }
                 })
-            .start(handoff == null ? request : request.setHandoff(handoff));
+            .start(request);
+  }
+
+  private ChangeCursor renewOwnCursor() {
+    return parent.isCoOwner() ? context.rows().getChangeLog().renewCursor() : ownCursor;
   }
 
   /**
@@ -218,6 +244,7 @@ final class SourceCopy {
   private void skipBacklog(ChangeCursor recentCursor) {
     timer.cancel();
     context.peer().countEvent("delta_backlogs_skipped");
+    ownCursor = renewOwnCursor();
     pullDelta(
         recentCursor,
         parent::mergeDelta,
@@ -239,11 +266,16 @@ final class SourceCopy {
   }
 
   private void compareAll() {
+    long startMillis = context.getMonotonicMillis();
     pullRanges(
         parent.createRanges(),
         pull -> {
           cursor = pull.getCursor();
-          waitForNextDelta(/* isFinalDue= */ parent.getHandoff() != null);
+          // The backlog of a new owner's long comparison then moves during the election.
+          boolean hasBacklog =
+              !parent.isCoOwner()
+                  && context.getMonotonicMillis() - startMillis > DELTA_INTERVAL_MILLIS;
+          waitForNextDelta(/* isDue= */ hasBacklog || parent.getHandoff() != null);
           parent.handleProgress();
         });
   }
@@ -287,16 +319,16 @@ final class SourceCopy {
     parent.handleProgress();
   }
 
-  private void waitForNextDelta(boolean isFinalDue) {
+  private void waitForNextDelta(boolean isDue) {
     isIdle = true;
-    timer = context.peer().schedule(isFinalDue ? 0 : DELTA_INTERVAL_MILLIS, this::continueCopy);
+    timer = context.peer().schedule(isDue ? 0 : DELTA_INTERVAL_MILLIS, this::continueCopy);
   }
 
   private void finishDelta(ChangeCursor nextCursor, boolean isFinal) {
     cursor = nextCursor;
     // A source that lacks outcomes refuses a delta once it has them, which restarts this copy.
     if (!isFinal || nextCursor.hasMissing()) {
-      waitForNextDelta(/* isFinalDue= */ false);
+      waitForNextDelta(/* isDue= */ false);
     }
     if (isFinal) {
       mergedCursor = nextCursor;

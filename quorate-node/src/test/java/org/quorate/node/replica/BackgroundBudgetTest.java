@@ -41,17 +41,31 @@ class BackgroundBudgetTest implements Scheduler {
 
   @Test
   void pausesLongerUnderOverload() {
+    startOverload();
+    submitPage("move", BackgroundBudget.MOVE);
+    submitPage("move", BackgroundBudget.MOVE);
+    runTimers();
+
+    assertThat(starts).containsExactly("move 100", "move 300");
+  }
+
+  @Test
+  void leavesRepairOneQuarterUnderOverload() {
+    startOverload();
+    submitPage("repair", BackgroundBudget.REPAIR);
+    submitPage("repair", BackgroundBudget.REPAIR);
+    runTimers();
+
+    assertThat(starts).containsExactly("repair 100", "repair 140");
+  }
+
+  private void startOverload() {
     for (int port = 1; port <= 2; port++) {
       load.addSample(
           new Peer(Peer.UNKNOWN_KEY, new InetSocketAddress(InetAddress.getLoopbackAddress(), port)),
           5 * LoadMonitor.TARGET_DELAY_MILLIS);
     }
     nowMillis = 100;
-    submitPage("repair", BackgroundBudget.REPAIR);
-    submitPage("repair", BackgroundBudget.REPAIR);
-    runTimers();
-
-    assertThat(starts).containsExactly("repair 100", "repair 200");
   }
 
   @Test

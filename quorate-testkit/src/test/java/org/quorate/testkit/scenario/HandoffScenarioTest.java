@@ -64,6 +64,32 @@ class HandoffScenarioTest extends Scenario {
   }
 
   @Test
+  void finalDeltaHasOnlyRowsThatDifferFromRecipients() {
+    startCluster(3);
+    String equalKey = "stock/saw";
+    List<SimulatedClient> clients = addClients(2);
+    dropMessages(RECOVERY);
+    dropMessages(matchSenders(clients.get(1)).and(matchRecipients(nodeC)));
+    startTransaction(
+        clients.get(0), reader -> reader.read(List.of(KEY, equalKey), records -> {}, () -> {}));
+    awaitLocks(equalKey, 1, nodeA, nodeB, nodeC);
+    startTransaction(clients.get(1), reader -> reader.read(List.of(KEY), records -> {}, () -> {}));
+    awaitLocks(KEY, 2, nodeA, nodeB);
+    clients.forEach(SimulatedClient::crash);
+    List<Envelope> deltas = watchMessages(DELTA_REPLY.and(matchRecipients(nodeC)));
+
+    restartThroughHandoff(nodeA);
+
+    assertThat(countStoredLocks(nodeC, KEY)).isEqualTo(2);
+    assertThat(deltas)
+        .flatMap(delta -> delta.message().getDeltaReply().getRowsList())
+        .map(row -> row.getRecord().getKey().toStringUtf8())
+        .contains(KEY)
+        .doesNotContain(equalKey);
+    verifyRecord(1, "10");
+  }
+
+  @Test
   void activatesFromSealedOwnerAfterPredecessorIsDeleted() {
     startCluster(4);
     long epoch = getRoute().getEpoch();

@@ -177,7 +177,9 @@ public final class HandoffDriver implements StagingRound.Listener {
             : nowMillis - neededSinceMillis >= computeDelayMillis(draft, rank)
                 && (draft.isRepair() ? mayRepair : mayMove)
                 && planner.isFeasible(draft);
-    if (isDue && !isRefreshing && canElect()) {
+    if (isDue && draft != null && isRejoin(draft) && canElect()) {
+      startStaging(draft);
+    } else if (isDue && !isRefreshing && canElect()) {
       nextLookupMillis = nowMillis + LOOKUP_INTERVAL_MILLIS;
       reportFailedOwners();
       if (draft != null && draft.isRepair() && nowMillis < candidatesExpiryMillis) {
@@ -193,6 +195,15 @@ public final class HandoffDriver implements StagingRound.Listener {
               draft == null ? ImmutableList.of() : draft.newOwners(),
               this::handleLookup);
     }
+  }
+
+  /** Returns whether {@code draft} only names restarted owners, so that it needs no candidates. */
+  private boolean isRejoin(HandoffPlanner.Plan draft) {
+    return draft.isRepair()
+        && draft.newOwners().isEmpty()
+        && draft.evictedOwners().isEmpty()
+        && draft.successors().getConfigurationsCount() == 1
+        && replica.getViews().stream().noneMatch(Replica.OwnerView::isFailed);
   }
 
   /** The shard serves nothing before its next epoch, so every other change waits for that (R7). */
