@@ -1,20 +1,31 @@
 package org.quorate.node.dht;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Environment;
 
-/** Runs at most one {@link RouteLookup} for each part of the key space, with a pause after each. */
+/**
+ * Runs at most one {@link RouteLookup} for each part of the key space, with a pause after each. The
+ * pause grows while successive lookups find no later epoch, as for a shard without a quorum.
+ */
 final class SharedRouteLookups {
   /** A route that is requested and older than this is checked in the background. */
   static final long REFRESH_AGE_MILLIS = 60_000;
 
   private static final long FAILURE_RETRY_MILLIS = 5_000;
   private static final long PAUSE_MILLIS = 250;
+  private static final long MAX_PAUSE_MILLIS = 4_000;
+
+  /** A lookup that ends this long after the previous one gets the shortest pause. */
+  private static final long FUTILE_MEMORY_MILLIS = 10_000;
+
   private static final int MAX_GROUP_COUNT = 512;
   private static final int MAX_WAITER_COUNT = 8_192;
 
@@ -23,6 +34,9 @@ final class SharedRouteLookups {
   private static final long MAX_FUTILE_DEBT_MILLIS = 5_000;
 
   private record Waiter(long position, long knownEpoch, Runnable callback) {}
+
+  /** The latest lookup of a prefix, which has found nothing later than {@code epoch}. */
+  private record FutileLookup(long epoch, long endMillis, long pauseMillis) {}
 
   private final Environment environment;
   private final RoutingTable table;
@@ -36,6 +50,7 @@ final class SharedRouteLookups {
   /** Has an entry while the prefix's lookup runs, and during the pause that follows. */
   private final Map<Long, List<Waiter>> waitersByPrefix = new HashMap<>();
 
+  private final Map<Long, FutileLookup> futileLookupsByPrefix = new BoundedMap<>(MAX_GROUP_COUNT);
   private int waiterCount;
   private long futileUntilMillis;
 
@@ -113,12 +128,38 @@ final class SharedRouteLookups {
         .start();
   }
 
+  private boolean isNamedOwner(long position) {
+    ShardRoute route = routes.findRoute(position);
+    return route != null
+        && Iterables.any(
+            route.owners(), owner -> owner.computePosition() == table.getOwnPosition());
+  }
+
+  /** Returns the pause after a lookup of {@code prefix} that has found only {@code epoch}. */
+  private long recordFutileLookup(long prefix, long epoch) {
+    long nowMillis = environment.getMonotonicMillis();
+    FutileLookup previous = futileLookupsByPrefix.get(prefix);
+    long pauseMillis =
+        previous != null
+                && previous.epoch() == epoch
+                && nowMillis - previous.endMillis() < FUTILE_MEMORY_MILLIS
+            ? Math.min(4 * previous.pauseMillis(), MAX_PAUSE_MILLIS)
+            : PAUSE_MILLIS;
+    futileLookupsByPrefix.put(prefix, new FutileLookup(epoch, nowMillis, pauseMillis));
+    return pauseMillis;
+  }
+
   private void finishLookup(long prefix, List<Waiter> waiters, boolean confirmed) {
     long position = waiters.get(0).position();
     if (!confirmed) {
       routes.setAgeMillis(position, REFRESH_AGE_MILLIS - FAILURE_RETRY_MILLIS);
       onUnconfirmed.run();
-    } else if (waiters.get(0).knownEpoch() == routes.getEpoch(position)) {
+    }
+    long epoch = routes.getEpoch(position);
+    boolean isUnchanged = epoch > 0 && waiters.get(0).knownEpoch() == epoch;
+    // An owner that waits to resume relies on its repeated lookups to find a later epoch (R7).
+    boolean isFutile = isUnchanged && !isNamedOwner(position);
+    if (isFutile || (isUnchanged && confirmed)) {
       futileUntilMillis =
           Math.max(futileUntilMillis, environment.getMonotonicMillis()) + FUTILE_COST_MILLIS;
     }
@@ -127,7 +168,7 @@ final class SharedRouteLookups {
     environment
         .scheduler()
         .schedule(
-            PAUSE_MILLIS,
+            isFutile ? recordFutileLookup(prefix, epoch) : PAUSE_MILLIS,
             () -> {
               waitersByPrefix.remove(prefix);
               if (!nextWaiters.isEmpty()) {

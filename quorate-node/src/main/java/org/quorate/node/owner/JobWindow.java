@@ -25,7 +25,8 @@ import org.quorate.protocol.runtime.Timer;
  *
  * <p>Jobs wait in one queue per shard, and the queues get equal parts of the window, so that the
  * backlog of an unavailable shard cannot starve the others. A job that outlasts a time slice is
- * stalled, and moves to a second queue of its shard, which gets a smaller part.
+ * stalled, and moves to a second queue of its shard, which gets a smaller part. A {@linkplain
+ * PeerContext#isShardLost lost} shard has one job at a time, which notices its return.
  *
  * <p>The window grows while jobs finish quickly and others wait, so that the round trip does not
  * limit the throughput. It has no such growth under overload (R11); the wait of its jobs then
@@ -142,6 +143,20 @@ public final class JobWindow {
     return runningQueues.count(queue) * (queue.isStalled() ? STALLED_WEIGHT : 1);
   }
 
+  /**
+   * Returns whether the shard of {@code job} is lost, and has another running job. An awaited job
+   * still gets its first time slice, because a surviving owner may know the answer.
+   */
+  private boolean isRedundant(Job job) {
+    long shard = job.queue.shard();
+    int runningCount =
+        runningQueues.count(new QueueId(shard, /* isStalled= */ false))
+            + runningQueues.count(new QueueId(shard, /* isStalled= */ true));
+    return runningCount > (job.isRunning ? 1 : 0)
+        && (job.queue.isStalled() || job.priority != AWAITED_PRIORITY)
+        && context.isShardLost(job.position);
+  }
+
   private void scheduleDispatch() {
     dispatch.scheduleIf(!waitingJobs.isEmpty() && hasRoom());
   }
@@ -154,6 +169,10 @@ public final class JobWindow {
     while (!waitingJobs.isEmpty() && hasRoom()) {
       Random random = context.environment().random();
       List<QueueId> queues = new ArrayList<>(waitingJobs.keySet());
+      queues.removeIf(id -> isRedundant(waitingJobs.get(id).iterator().next()));
+      if (queues.isEmpty()) {
+        return;
+      }
       Collections.shuffle(queues, random);
       QueueId queue = Collections.min(queues, Comparator.comparingInt(this::getWeightedCount));
       Set<Job> jobs = waitingJobs.get(queue);
@@ -249,7 +268,7 @@ public final class JobWindow {
 
     private void endTimeSlice() {
       long runMillis = context.getMonotonicMillis() - startMillis;
-      boolean isOverloaded = hasRecentOverload();
+      boolean isOverloaded = hasRecentOverload() && !context.isShardLost(position);
       if (isOverloaded && runMillis < maxSliceMillis) {
         scheduleSliceEnd();
         return;
@@ -264,8 +283,10 @@ public final class JobWindow {
           hasHadTurn
               || Iterables.any(
                   waitingJobs.keySet(), other -> getWeightedCount(other) < getWeightedCount(queue));
-      if (waitingJobs.isEmpty() || !shouldYield) {
+      if ((waitingJobs.isEmpty() || !shouldYield) && !isRedundant(this)) {
         scheduleSliceEnd();
+        // A lost shard may have returned.
+        scheduleDispatch();
       } else {
         context.countEvent("background_calls_preempted");
         // Stalled jobs take turns, because the oldest may never finish.

@@ -94,6 +94,8 @@ public final class RequestGate {
       replica.countRequest();
       if (replica.getId().getEpoch() > senderEpoch) {
         sendRoute(sender, message, replica.getConfiguration().getRoute());
+      } else if (replica.pollQuorumLoss()) {
+        reportLoss(sender, message, replica);
       }
       return replica;
     }
@@ -230,13 +232,32 @@ public final class RequestGate {
     };
   }
 
+  /** Returns true once for each pair of {@code message} and {@code shard}. */
   @SuppressWarnings("ReferenceEquality") // One request passes the gate once for each of its keys.
-  private void sendRoute(Peer sender, Message message, Route route) {
+  private boolean isFirstUpdate(Message message, long shard) {
     if (message != redirectedMessage) {
       redirectedMessage = message;
       redirectedShards.clear();
     }
-    if (redirectedShards.add(route.getShard())) {
+    return redirectedShards.add(shard);
+  }
+
+  /** The request is still served, because its sender may reach the owners that this node cannot. */
+  private void reportLoss(Peer sender, Message message, Replica replica) {
+    if (isFirstUpdate(message, replica.getShard())) {
+      context.sendReply(
+          sender,
+          message,
+          Message.newBuilder()
+              .setRouteUpdate(
+                  RouteUpdate.newBuilder()
+                      .setLostShard(replica.getShard())
+                      .setLostEpoch(replica.getId().getEpoch())));
+    }
+  }
+
+  private void sendRoute(Peer sender, Message message, Route route) {
+    if (isFirstUpdate(message, route.getShard())) {
       context.countEvent("redirects");
       context.sendReply(
           sender,

@@ -84,7 +84,10 @@ final class LockBreaker {
     if (task == null) {
       task = new Task(key, transactionId, attemptId);
       tasks.put(attemptId, key, task);
-      task.scheduleTry();
+      // Most overdue locks end within the first ranks' delays, which spares the others' probes.
+      context.scheduleAfterBacklog(
+          START_DELAY_MILLIS + (hasBlockedWrite ? 0 : task.computeRankDelayMillis()),
+          task::startTry);
     }
     task.hasBlockedWrite |= hasBlockedWrite;
   }
@@ -111,9 +114,6 @@ final class LockBreaker {
     private final ByteString transactionId;
     private final long attemptId;
     private boolean hasBlockedWrite;
-    private boolean hasCoOwnerQuorum;
-    private boolean hasDecisionQuorum;
-    private int runningProbeCount;
     private Timer job = Timer.NONE;
 
     Task(ByteString key, ByteString transactionId, long attemptId) {
@@ -143,42 +143,43 @@ final class LockBreaker {
     }
 
     private void probeShards(long promisedBallot) {
-      runningProbeCount = 2;
-      probes.probeShard(
-          key,
-          hasQuorum -> {
-            hasCoOwnerQuorum = hasQuorum;
-            finishProbe(promisedBallot);
-          });
       probes.probeShard(
           Keys.getReceiptKey(transactionId),
           hasQuorum -> {
-            hasDecisionQuorum = hasQuorum;
-            finishProbe(promisedBallot);
+            if (hasQuorum) {
+              scheduleTry();
+            } else {
+              probeCoOwners(promisedBallot);
+            }
           });
     }
 
     /** An owner that is cut off itself would only store a register for each of its locks. */
-    private void finishProbe(long promisedBallot) {
-      if (--runningProbeCount > 0) {
-        return;
-      }
-      if (hasDecisionQuorum || !hasCoOwnerQuorum || isOverloaded()) {
-        scheduleTry();
-      } else {
-        submitBallot(promisedBallot);
-      }
+    private void probeCoOwners(long promisedBallot) {
+      probes.probeShard(
+          key,
+          hasQuorum -> {
+            if (hasQuorum && !isOverloaded()) {
+              submitBallot(promisedBallot);
+            } else {
+              scheduleTry();
+            }
+          });
     }
 
-    private void submitBallot(long promisedBallot) {
+    private long computeRankDelayMillis() {
       Replica replica = context.replicas().findLatestReplica(position);
       int rank =
           replica == null
               ? 0
               : LongMath.mod(
                   (attemptId >>> 8) + replica.getOwnerIndex(), replica.getOwners().size());
+      return rank * RANK_DELAY_MILLIS;
+    }
+
+    private void submitBallot(long promisedBallot) {
       peer.schedule(
-          rank * RANK_DELAY_MILLIS,
+          computeRankDelayMillis(),
           () ->
               job =
                   jobs.submitJob(

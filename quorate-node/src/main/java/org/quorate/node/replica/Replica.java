@@ -82,6 +82,8 @@ public final class Replica {
   /** True once the activation is durable. */
   private boolean isActivated;
 
+  private boolean hasLostQuorum;
+
   private boolean isActing;
 
   /** Implies that {@link #isActing} is false. */
@@ -449,6 +451,21 @@ public final class Replica {
 
   public long getRequestCount() {
     return requestCount;
+  }
+
+  /**
+   * Returns whether this node has suspected so many owners that the others are no quorum, and has
+   * seen no active quorum since. Restarted owners answer seconds before they have resumed.
+   */
+  public boolean pollQuorumLoss() {
+    int reachableCount = 0;
+    for (OwnerView view : views) {
+      reachableCount += view.isFailed() ? 0 : 1;
+    }
+    hasLostQuorum =
+        reachableCount < getQuorumSize()
+            || (hasLostQuorum && countActivatedOwners() < getQuorumSize());
+    return hasLostQuorum;
   }
 
   /** Returns how many owners, this node included, are reachable and have become active. */

@@ -80,6 +80,11 @@ public record PeerContext(
     return false;
   }
 
+  /** Returns whether the shard of {@code position} is one of the {@link LostShards}. */
+  public boolean isShardLost(long position) {
+    return requester.getLostShards().isLost(routes.findRoute(position));
+  }
+
   /** Runs {@code task} after {@code delayMillis}. */
   public Timer schedule(long delayMillis, Runnable task) {
     return environment.scheduler().schedule(delayMillis, task);

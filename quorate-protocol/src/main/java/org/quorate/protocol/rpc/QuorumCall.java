@@ -3,7 +3,9 @@ package org.quorate.protocol.rpc;
 import static java.util.Objects.requireNonNull;
 import static org.quorate.protocol.routing.RouteCache.STALL_MILLIS;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -26,6 +28,7 @@ import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RouteUpdate;
 import org.quorate.protocol.wire.Voter;
 
 /**
@@ -46,6 +49,18 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   /** After an outage, this transmission of a call starts a lookup. */
   private static final int OUTAGE_LOOKUP_SEND_COUNT = 2;
 
+  /** One owner that reaches no quorum may only be cut off from its co-owners. */
+  private static final int MIN_LOSS_REPORT_COUNT = 2;
+
+  /** On a local network, a quorum can take far longer than the first retransmission. */
+  private static final long MIN_LOSS_SILENCE_MILLIS = 400;
+
+  /**
+   * From this transmission on, a key without a quorum of replies goes to all its owners again.
+   * Those that have answered may have detected the loss of the others since.
+   */
+  private static final int ALL_OWNERS_SEND_COUNT = 4;
+
   /** One key of a call. */
   public static final class Target<T> {
     private final ByteString key;
@@ -60,6 +75,12 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
 
     /** True once a reply has been ignored, because it was from another configuration. */
     private boolean hasIgnoredReply;
+
+    /** The owners of {@link #route} that reach no quorum, since {@link #isLost} was last set. */
+    private ImmutableSet<Peer> lossReporters = ImmutableSet.of();
+
+    /** Whether the latest transmission has found the shard lost; see {@link LostShards}. */
+    private boolean isLost;
 
     private Target(ByteString key, long position, Predicate<T> isPositive) {
       this.key = key;
@@ -245,6 +266,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
       if (silentMillis > STALL_MILLIS) {
         context.routes().recordOutage(route.getShard(), nowMillis);
       }
+      isStalled |= target.isLost;
       isStalled |=
           silentMillis > REPEATED_STALL_MILLIS
               && route.equals(target.checkedRoute)
@@ -296,6 +318,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
 
       if (target.route != null) {
         context.routes().clearOutage(target.route.getShard());
+        context.requester().getLostShards().recordQuorum(target.route.getShard());
       }
       if (target.route != null && !sampledPeers.isEmpty()) {
         context
@@ -375,12 +398,41 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     if (context.environment().network().getPendingBytes() > 0 && isUploading()) {
       progressMillis = context.getMonotonicMillis();
     }
+    targets.values().forEach(this::detectLoss);
     if (isDroppedByOverload()) {
       handleOverload();
     }
     checkRejections(/* hasTimedOut= */ true);
     if (!isClosed()) {
       handleTimeout();
+    }
+  }
+
+  private void detectLoss(Target<T> target) {
+    ShardRoute route = target.route;
+    target.isLost = false;
+    if (route == null
+        || target.lossReporters.size() < MIN_LOSS_REPORT_COUNT
+        || getElapsedMillis() < MIN_LOSS_SILENCE_MILLIS
+        || target.tally.hasQuorum(reply -> true)) {
+      return;
+    }
+    target.isLost = true;
+    target.lossReporters = ImmutableSet.of();
+    context.countEvent("lost_shards_met");
+    if (context.requester().getLostShards().recordLoss(route)) {
+      lookUpRoute(target, route);
+    }
+  }
+
+  private void addLossReport(Peer sender, RouteUpdate report) {
+    for (Target<T> target : targets.values()) {
+      if (target.route != null
+          && target.route.getShard() == report.getLostShard()
+          && target.getEpoch() == report.getLostEpoch()
+          && target.getOwners().contains(sender)) {
+        target.lossReporters = FluentIterable.from(target.lossReporters).append(sender).toSet();
+      }
     }
   }
 
@@ -393,6 +445,10 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   }
 
   private void receiveMessage(Peer sender, Message reply) {
+    if (reply.getRouteUpdate().hasLostShard()) {
+      addLossReport(sender, reply.getRouteUpdate());
+      return;
+    }
     if (reply.hasRouteUpdate()) {
       reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
       sendRerouted();
@@ -458,6 +514,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
         getSendCount() == OUTAGE_LOOKUP_SEND_COUNT
             && context.routes().hasRecentOutage(route.getShard(), nowMillis);
     return (isSilent || mayStallNext)
+        && !context.requester().getLostShards().isLost(route)
         && !target.tally.hasQuorum(reply -> true)
         && !Iterables.any(target.getOwners(), rejections::isRejectedBy);
   }
@@ -466,7 +523,10 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   private void recordSilentShards() {
     for (Target<T> target : targets.values()) {
       ShardRoute route = target.route;
-      if (route != null && !target.hasReply() && !context.requester().hasRecentOverload()) {
+      if (route != null
+          && !target.hasReply()
+          && !target.isLost
+          && !context.requester().hasRecentOverload()) {
         context.routes().recordSilence(route.getShard(), context.getMonotonicMillis());
         if (context.routes().isSilent(route.getShard()) && !route.equals(target.checkedRoute)) {
           lookUpRoute(target, route);
@@ -480,6 +540,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     for (Target<T> target : targets.values()) {
       if (target.route != null
           && !target.tally.hasQuorum(reply -> true)
+          && !context.requester().getLostShards().isLost(target.route)
           && !context.requester().hasRecentOverload()) {
         lookUpRoute(target, target.route);
       }
@@ -538,11 +599,15 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
           onlyRerouted && !hasOlderReplies ? target.getOwners() : ImmutableList.of();
       if (target.route != null && route.getEpoch() > target.route.getEpoch()) {
         progressMillis = context.getMonotonicMillis();
+        target.lossReporters = ImmutableSet.of();
       }
       target.route = route;
+      boolean asksAllOwners =
+          getSendCount() >= ALL_OWNERS_SEND_COUNT && !target.tally.hasQuorum(reply -> true);
       for (int index = 0; index < route.owners().size(); index++) {
         Peer owner = route.owners().get(index);
-        if (!skipped.contains(owner) && !target.tally.hasPositiveReply(route.getEpoch(), index)) {
+        if (!skipped.contains(owner)
+            && (asksAllOwners || !target.tally.hasPositiveReply(route.getEpoch(), index))) {
           targetsByPeer.computeIfAbsent(owner, unused -> new ArrayList<>(2)).add(target);
         }
       }

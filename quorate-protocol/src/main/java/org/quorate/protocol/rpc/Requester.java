@@ -31,6 +31,7 @@ public final class Requester {
   private final CallWindow calls;
   private final CallWindow silentShardCalls;
   private final RetryPolicy policy;
+  private final LostShards lostShards;
   private final ShardLatencies shardLatencies = new ShardLatencies();
   private final Map<Long, Long> lookupTimesByShard = new BoundedMap<>(MAX_SILENT_SHARD_COUNT);
   private final Map<Long, CallWindow> probeWindowsByShard =
@@ -53,6 +54,7 @@ public final class Requester {
     this.calls = new CallWindow(environment.scheduler(), MIN_CALL_COUNT, INITIAL_CALL_COUNT);
     this.silentShardCalls = new CallWindow(environment.scheduler(), MIN_CALL_COUNT, MIN_CALL_COUNT);
     this.policy = new RetryPolicy(environment);
+    this.lostShards = new LostShards(environment.scheduler());
   }
 
   boolean isLocalNode(Peer peer) {
@@ -104,6 +106,10 @@ public final class Requester {
 
   void resetOwnerOrder() {
     ownerOrderSeed = null;
+  }
+
+  public LostShards getLostShards() {
+    return lostShards;
   }
 
   public ShardLatencies getShardLatencies() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -237,7 +238,28 @@ final class TransactionCall implements Attempt.Listener {
   void runAdmittedStep(CallState next, Set<ByteString> keys, Runnable action) {
     runStep(
         next,
-        () -> attempts.getAdmission().runWhenAdmitted(keys, phases.startAdmission(next, action)));
+        () -> {
+          ByteString lostKey = findLostKey(keys);
+          if (lostKey != null) {
+            retryAfterQuorum(lostKey);
+          } else {
+            attempts.getAdmission().runWhenAdmitted(keys, phases.startAdmission(next, action));
+          }
+        });
+  }
+
+  /** Returns a key that the first attempt would lock in a lost shard, or null. */
+  private @Nullable ByteString findLostKey(Set<ByteString> keys) {
+    Principal principal = context.environment().network().getLocalPrincipal();
+    return attempts.getOpenAttempt() != null || delegation.hasSentStep()
+        ? null
+        : Iterables.find(
+            Iterables.concat(keys, requireNonNull(execution).getDeclaredKeys()),
+            key ->
+                context.isShardLost(context.routes().computePosition(key))
+                    && !Keys.isReceiptKey(key)
+                    && MemberRights.canLock(principal, key),
+            null);
   }
 
   /** Runs {@code action} in the state {@code next}, now and after each failed attempt. */

@@ -379,6 +379,8 @@ class LostShardScenarioTest extends ShardedScenario {
     client.crash();
     List<SimulatedNode> victims = decisionOwners.subList(0, 4);
     victims.forEach(SimulatedNode::pause);
+    // As with fewer than two survivors, the owner does not learn that the shard is lost.
+    dropMessages(Messages.LOSS_REPORT);
     runSeconds(5);
 
     List<Envelope> queries =

@@ -37,6 +37,8 @@ final class Messages {
   static final Predicate<Envelope> REPAIR =
       matchKind(Message.BodyCase.REPAIR).or(matchKind(Message.BodyCase.REPAIR_HINT));
   static final Predicate<Envelope> HEARTBEAT = matchKind(Message.BodyCase.HEARTBEAT);
+  static final Predicate<Envelope> LOSS_REPORT =
+      matchMessage(message -> message.getRouteUpdate().hasLostShard());
   static final Predicate<Envelope> RANGE_REPLY = matchKind(Message.BodyCase.RANGE_REPLY);
   static final Predicate<Envelope> DELTA_REPLY = matchKind(Message.BodyCase.DELTA_REPLY);
 
@@ -117,6 +119,10 @@ final class Messages {
 
   static Predicate<Envelope> matchSenders(SimulatedPeer... senders) {
     return envelope -> containsHost(List.of(senders), envelope.sender());
+  }
+
+  static Predicate<Envelope> matchSenders(List<? extends SimulatedPeer> senders) {
+    return envelope -> containsHost(senders, envelope.sender());
   }
 
   static Predicate<Envelope> matchRecipients(SimulatedPeer... recipients) {

@@ -572,7 +572,7 @@ public final class Attempt implements RegisterCall.Listener {
               ? context.routes().findOwners(key)
               : owners.findLockOwners(key, getRound())) {
         outcomesByOwner
-            .computeIfAbsent(owner, unused -> createAnnouncement(outcome))
+            .computeIfAbsent(owner, unused -> requests.createAnnouncement(outcome, owner))
             .addEntries(entry);
       }
     }
@@ -587,10 +587,6 @@ public final class Attempt implements RegisterCall.Listener {
 
   private AttemptOutcome createOutcome(Decision decision) {
     return Records.createOutcome(plan.transactionId(), requests.getAttemptId(), decision);
-  }
-
-  private AttemptOutcome.Builder createAnnouncement(AttemptOutcome outcome) {
-    return outcome.toBuilder().clearEntries().setAttemptNonce(getNonce());
   }
 
   // Ends without a commit.

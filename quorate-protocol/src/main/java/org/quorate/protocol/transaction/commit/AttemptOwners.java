@@ -2,8 +2,11 @@ package org.quorate.protocol.transaction.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
@@ -19,7 +22,7 @@ import org.quorate.protocol.wire.Vote;
 final class AttemptOwners {
   private final PeerContext context;
   private final ByteString receiptKey;
-  private final Set<ByteString> grantedKeys = new HashSet<>();
+  private final SetMultimap<ByteString, Peer> grantorsByKey = LinkedHashMultimap.create();
   private final Set<Peer> voters = new HashSet<>();
 
   /** The decision owners that have granted the receipt's lock, the first to answer first. */
@@ -38,7 +41,7 @@ final class AttemptOwners {
     if (LockRound.isGrant(vote) && vote.getKey().equals(receiptKey)) {
       liveDecisionOwners.add(sender);
     } else if (LockRound.isGrant(vote)) {
-      grantedKeys.add(vote.getKey());
+      grantorsByKey.put(vote.getKey(), sender);
     }
   }
 
@@ -52,7 +55,22 @@ final class AttemptOwners {
 
   /** Returns whether some owner has granted a lock on a record other than {@code key}. */
   boolean hasGrantedOtherRecord(ByteString key) {
-    return grantedKeys.size() > (grantedKeys.contains(key) ? 1 : 0);
+    return grantorsByKey.keySet().size() > (grantorsByKey.containsKey(key) ? 1 : 0);
+  }
+
+  /**
+   * Returns whether {@code owner} has to report an ID that no decision quorum knows. The owners of
+   * one record with a quorum of grants suffice, and each further one would repeat their work (R11).
+   */
+  boolean isReporter(Peer owner) {
+    for (ByteString key : grantorsByKey.keySet()) {
+      List<Peer> keyOwners = context.routes().findOwners(key);
+      if (Collections2.filter(keyOwners, grantorsByKey.get(key)::contains).size()
+          >= Shards.getQuorumSize(keyOwners.size())) {
+        return keyOwners.contains(owner);
+      }
+    }
+    return true;
   }
 
   /** Returns whether a quorum of the decision owners has granted the receipt's lock. */

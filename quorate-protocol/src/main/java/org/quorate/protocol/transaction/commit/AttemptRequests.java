@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import org.quorate.protocol.AttemptIds;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.Progress;
@@ -160,5 +162,16 @@ final class AttemptRequests {
 
   private long getRoundTripMicros() {
     return (context.requester().getRoundTrip().getMeanMillis() + 2) * 1_000;
+  }
+
+  /** Nobody can ask for the outcome of a delegate's own ID, so that one needs no report. */
+  AttemptOutcome.Builder createAnnouncement(AttemptOutcome outcome, Peer owner) {
+    return outcome.toBuilder()
+        .clearEntries()
+        .setAttemptNonce(getNonce())
+        .setNeedsReport(
+            outcome.getNeedsReport()
+                && plan.memberTransactionId().isEmpty()
+                && owners.isReporter(owner));
   }
 }
