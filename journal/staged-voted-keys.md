@@ -110,6 +110,8 @@ p99 only falls from 6,000 to 5,342 ms, because the barriers of the accounts' rea
 
 ## Wrong guesses
 
+- The limit of 16 unsettled breaks on a key assumed at most 4 read locks. An independent, model-run test killed a client with 40 credit locks whose decision shard was down, and the account stayed blocked.
+  That test also found that concurrent updates could pass the highest version, and were then lost; voted ones too. Both are fixed.
 - The first model let a vote omit a credit that has its change and a later timestamp, and held. A scenario then lost a credit behind an older append, which had waited and asked again
   at the same timestamp. The model had no such repetition. With it, that rule fails in 2,462 states.
 - We first refused a credit lock beside any update with a `max`. The weakening held: the credit is granted above that update's offer, and the update lists the credit if it raises its own.

@@ -56,7 +56,7 @@ public final class Credits {
     Long balance = Records.parseNumber(record);
     return balance != null
         && balance <= MAX_BALANCE
-        && !Records.isVersionExhausted(record.getVersion())
+        && !Records.isVersionNearlyExhausted(record.getVersion())
         && Iterables.all(
             locks,
             lock ->

@@ -67,7 +67,8 @@ public final class Escrow {
   /** Returns whether every guard in {@code claims}, which is not empty, holds in the worst case. */
   public static boolean permitsClaims(Vote.Base base, List<Claim> claims) {
     boolean isAppend = claims.get(0).getAppend();
-    if ((!isAppend && !base.hasNumber()) || Records.isVersionExhausted(base.getVersion())) {
+    if ((!isAppend && !base.hasNumber())
+        || Records.isVersionExhausted(base.getVersion() + claims.size() - 1)) {
       return false;
     }
     long lowest = isAppend ? base.getLength() : base.getNumber();

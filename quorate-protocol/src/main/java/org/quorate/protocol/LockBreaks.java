@@ -12,7 +12,7 @@ import org.quorate.protocol.wire.StagedWriteRequest;
  * votes, so its attempt has no proof of COMMIT.
  */
 public final class LockBreaks {
-  /** An owner starts no further break on a key with this many unsettled ones. */
+  /** See {@link #getMaxUnsettledCount}. */
   public static final int MAX_UNSETTLED_COUNT = 16;
 
   /** With this many break registers on its node, an owner starts no further break. */
@@ -25,6 +25,15 @@ public final class LockBreaks {
   public static final int MAX_REGISTER_COUNT_FOR_STAGED_COMMIT = MAX_REGISTER_COUNT / 2;
 
   private LockBreaks() {}
+
+  /**
+   * Returns how many unsettled breaks on its key rule out that of {@code lock}. A key can get all
+   * its credit locks before the first break, and a read lock behind them.
+   */
+  public static int getMaxUnsettledCount(RecordLock lock) {
+    return MAX_UNSETTLED_COUNT
+        + (lock.isCredit() ? Records.MAX_LOCK_COUNT : lock.getPredecessorCount());
+  }
 
   /** Returns whether {@code register} has an accepted value. */
   public static boolean hasValue(Register register) {

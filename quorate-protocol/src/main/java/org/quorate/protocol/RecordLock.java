@@ -307,6 +307,10 @@ public final class RecordLock {
     return wire.getGrantEpoch() == epoch;
   }
 
+  public int getPredecessorCount() {
+    return wire.getPredecessorIdsCount();
+  }
+
   /** Returns whether {@code other} was there at the grant of this read lock. */
   public boolean hasPredecessor(RecordLock other) {
     return wire.getPredecessorIdsList().contains(other.getAttemptId());

@@ -42,6 +42,9 @@ public final class Records {
   /** A read lock is stored behind at most this many exclusive locks; later requests queue. */
   public static final int MAX_PREDECESSOR_COUNT = 3;
 
+  /** The most locks that an owner grants on one key. */
+  public static final int MAX_LOCK_COUNT = 2_048;
+
   private static final int MAX_NUMBER_LENGTH = 20;
 
   private Records() {}
@@ -119,6 +122,11 @@ public final class Records {
     return record.getTimestamp() == 0
         && record.getVersion() % VersionFloors.ALIGNMENT == 0
         && !record.hasValue();
+  }
+
+  /** Returns whether the pending updates of one record could exhaust its {@code version}. */
+  public static boolean isVersionNearlyExhausted(long version) {
+    return version < 0 || isVersionExhausted(version + (1 << 16));
   }
 
   /** Returns whether {@code version} is too close to an overflow for any commit to follow it. */

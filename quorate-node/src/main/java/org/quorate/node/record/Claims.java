@@ -151,7 +151,7 @@ final class Claims {
    */
   static List<Claim> compactClaims(Vote.Base base, Claim own, List<Claim> claims) {
     List<Claim> sums = sumClaims(claims);
-    if (sums.size() == claims.size()) {
+    if (sums.size() == claims.size() || Records.isVersionNearlyExhausted(base.getVersion())) {
       return claims;
     }
     List<Claim> counted = new ArrayList<>(Collections.nCopies(EXPECTED_SUM_COUNT, sums.get(0)));

@@ -215,7 +215,7 @@ final class LockBreaker {
           && !context.recentDecisions().containsKey(attemptId)
           && !getRegister().getLockBreak().getChosen()
           && (getRegister().hasLockBreak()
-              || row.countUnsettledBreaks() < LockBreaks.MAX_UNSETTLED_COUNT)
+              || row.countUnsettledBreaks() < LockBreaks.getMaxUnsettledCount(lock))
           && context.rows().getBreakRegisterCount() < LockBreaks.MAX_REGISTER_COUNT;
     }
 

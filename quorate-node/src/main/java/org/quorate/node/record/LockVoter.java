@@ -50,7 +50,6 @@ final class LockVoter {
    */
   record QueueState(boolean hasOlderWaiter, Iterable<Claim> admittedClaims, boolean isAdmitted) {}
 
-  private static final int MAX_LOCK_COUNT = 2_048;
   private static final int MAX_DECLINED_KEY_COUNT = 1_024;
 
   private final OwnerContext context;
@@ -361,7 +360,7 @@ final class LockVoter {
             && ((addedBytes > LargeValues.MAX_INLINE_BYTES
                     ? !memory.admitLargeLock(attemptId)
                     : memory.isFull())
-                || row.getLocks().size() >= MAX_LOCK_COUNT));
+                || row.getLocks().size() >= Records.MAX_LOCK_COUNT));
   }
 
   private void describeRecord(LiveRow row, List<RecordLock> predecessors, Vote.Builder vote) {

@@ -91,8 +91,9 @@ class AdmissionScenarioTest extends Scenario {
     List<Call> refused = calls.stream().filter(call -> call.result().isDone()).toList();
     outcomes.release();
 
-    // Half of the timeout holds 27 to 32 commits of 4/3 round trips and 20 ms.
-    assertThat(refused).hasSizeBetween(18, 23).doesNotContainAnyElementsOf(calls.subList(0, 27));
+    // Half of the timeout holds 27 to 32 commits of 4/3 round trips and 20 ms, the 4 locks
+    // included.
+    assertThat(refused).hasSizeBetween(22, 27).doesNotContainAnyElementsOf(calls.subList(0, 23));
     for (Call call : refused) {
       assertRefused(call, RefusalReason.CONFLICT);
       assertThat(((TransactionResult.Refused) call.awaitResult()).detail())

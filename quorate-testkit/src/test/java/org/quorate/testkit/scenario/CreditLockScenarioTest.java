@@ -9,6 +9,7 @@ import static org.quorate.testkit.scenario.StagedMessages.BREAK_REQUEST;
 import static org.quorate.testkit.scenario.StagedMessages.STAGED_ACCEPT;
 
 import com.google.common.collect.Iterables;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,14 +19,21 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.api.Write;
+import org.quorate.protocol.Credits;
+import org.quorate.protocol.Escrow;
+import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -211,15 +219,59 @@ final class CreditLockScenarioTest extends MemberScenario {
   }
 
   @Test
-  void breaksCreditLockWhoseDecisionShardIsSilent() {
-    Call call = startHolder();
+  void breaksAllCreditLocksAndTheirSuccessorWhileDecisionShardIsSilent() {
+    SimulatedClient client = addClient();
     dropMessages(Messages.PROBE.or(Messages.RECOVERY).or(Messages.UNASKED_PROMISE));
-    call.client().crash();
+    dropMessages(Messages.OUTCOME);
+    // The ballots of A start in three groups, by its rank for each lock.
+    dropMessages(BREAK_REQUEST.and(matchSenders(nodeB, nodeC)));
+    int creditCount = 3 * LockBreaks.MAX_UNSETTLED_COUNT;
+    for (int index = 0; index < creditCount; index++) {
+      List<String> keys = List.of("slot/" + index);
+      startTransaction(
+          client,
+          transaction -> {
+            transaction.declareCredit(KEY, 5);
+            transaction.read(keys, records -> {}, () -> {});
+          });
+      cluster.runFor(Duration.ofMillis(30));
+    }
+    cluster.runFor(Duration.ofMillis(500));
+    startCommit(client, createBlindPut("7"));
+    awaitLocks(KEY, creditCount + 1, nodeA, nodeB, nodeC);
+    client.crash();
 
     awaitLocks(KEY, 0, nodeA, nodeB, nodeC);
 
-    assertThat(cluster.sumCounters()).containsKey("locks_broken");
+    assertThat(cluster.sumCounters().get("locks_broken")).isGreaterThan(creditCount);
     verifyRecord(1, "10");
+  }
+
+  @Test
+  void commitsOnlyOneOfTwoCreditsAtLastWritableVersion() {
+    Write put =
+        new Write.Put("10".getBytes(StandardCharsets.UTF_8), Limits.MAX_IMPORTED_VERSION - 1);
+    assertCommitted(startCommit(TransactionRequest.newBuilder().write(KEY, put).build()));
+    awaitLocks(KEY, 0, nodeA, nodeB, nodeC);
+    List<SimulatedClient> clients = addClients(2);
+
+    List<Call> calls =
+        List.of(
+            startBooking(clients.get(0), CALENDAR, 5, createCredit(5)),
+            startBooking(clients.get(1), BAN, 5, createCredit(5)));
+
+    assertCommitsAndRefusals(calls, 1, RefusalReason.GUARD);
+    verifyRecord(Limits.MAX_IMPORTED_VERSION, "15");
+  }
+
+  @Test
+  void lastWritableVersionHasRoomForOneClaim() {
+    Vote.Base base =
+        Vote.Base.newBuilder().setVersion(Limits.MAX_IMPORTED_VERSION - 1).setNumber(10).build();
+    Claim claim = Escrow.createClaim(Credits.createChange(5)).build();
+
+    assertThat(Escrow.permitsClaims(base, List.of(claim))).isTrue();
+    assertThat(Escrow.permitsClaims(base, List.of(claim, claim))).isFalse();
   }
 
   private static TransactionRequest createCredit(long amount) {
