@@ -375,8 +375,10 @@ public final class Attempt implements RegisterCall.Listener {
     locked.putAll(credits.findGrants(changes));
     WriteSet writeSet = new WriteSet(receiptChange, converted, references, valueHashes, locked);
     boolean isReadLocked = hasReceiptLock && writeSet.getVotedKeys().isEmpty();
+    // A credit that arrives after its timestamp would defeat the barrier of the account's readers.
+    boolean keepsTimestamp = isReadLocked && getCredits().isEmpty();
     LockRequest.Builder request =
-        requests.createLockRequest(isReadLocked ? 0 : requests.computeVoteTimestamp());
+        requests.createLockRequest(keepsTimestamp ? 0 : requests.computeVoteTimestamp());
     if (isReadLocked && plan.permitsStagedCommit() && writeSet.permitsStagedCommit()) {
       context.countEvent("attempts_staged");
       staged.startProof();
