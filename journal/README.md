@@ -25,6 +25,7 @@ Each file records one design decision: the problem, every option with its number
 - [The size of the core](core-size.md)
 - [Can a newcomer explain and change the protocol?](reader-check.md)
 - [Reading busy records](busy-records.md)
+- [Histories, stale reads and short barriers](reading-busy-records.md)
 - [Busy records in release 0.3.0](release-busy-records.md)
 - [The change feed](change-feed.md)
 - [Early delegation](early-delegation.md)

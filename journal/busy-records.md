@@ -49,7 +49,7 @@ Retrying only once a quorum reports the write, and half a round trip ahead, gave
 
 ## Not solved: a number with overlapping adds
 
-`hot-record --guarded --scale 0.01 --duration 24s` answers all of its 100 bookings a second, but misses the p99 of 2 s. Its snapshots have the hot record and 7 others,
+[Shorter barriers](reading-busy-records.md) came later. `hot-record --guarded --scale 0.01 --duration 24s` answers all of its 100 bookings a second, but misses the p99 of 2 s. Its snapshots have the hot record and 7 others,
 and their barriers defer the writers for up to 4 s of every 8.
 
 | | Hot bookings | Their snapshots |

@@ -186,7 +186,9 @@ final class ReadService {
     }
     ReadReply.Entry hold = describeHold(replica, row, locks, request);
     if (hold == null) {
-      locks.removeIf(RecordLock::hasChange);
+      // The credits of a busy key are many, and nearly all of their coordinators are alive.
+      locks.removeIf(
+          lock -> lock.hasChange() || (lock.isCredit() && !holders.isOverdue(lock.getAttemptId())));
       locks.forEach(lock -> holders.requestOutcome(lock.getAttemptId()));
     }
     return hold;

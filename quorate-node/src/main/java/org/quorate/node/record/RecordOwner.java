@@ -184,7 +184,7 @@ public final class RecordOwner {
     LockRequest request = message.getLockRequest();
     LockService.checkRequest(request);
     holders.observeRequest(request);
-    barriers.runAfterBarriers(request, () -> handleLockRequest(sender, message));
+    barriers.runAfterBarriers(sender, message, () -> handleLockRequest(sender, message));
   }
 
   private void handleLockRequest(Peer sender, Message received) {

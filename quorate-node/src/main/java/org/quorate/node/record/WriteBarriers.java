@@ -22,6 +22,8 @@ import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.BarrierRequest;
 import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Votes;
 
 /**
  * Briefly defers the writes above a timestamp for a reader that has to find its keys unchanged.
@@ -116,8 +118,9 @@ final class WriteBarriers {
     removeBarrier(barrierId);
   }
 
-  /** Runs {@code task}, which handles {@code request}, now or when its barriers have ended. */
-  void runAfterBarriers(LockRequest request, Runnable task) {
+  /** Runs {@code task}, which handles {@code message}, now or when its barriers have ended. */
+  void runAfterBarriers(Peer sender, Message message, Runnable task) {
+    LockRequest request = message.getLockRequest();
     if (barriersById.isEmpty() || deferredBytes > MAX_DEFERRED_BYTES) {
       task.run();
       return;
@@ -134,6 +137,9 @@ final class WriteBarriers {
       return;
     }
     context.countEvent("requests_deferred_by_barriers");
+    // Otherwise the coordinator would abandon its attempt as if this owner had failed.
+    Votes.Builder notice = Votes.newBuilder().setAttemptId(request.getAttemptId());
+    context.sendReply(sender, message, Message.newBuilder().setVotes(notice.setDeferred(true)));
     Timer timeout =
         context.schedule(
             MAX_DEFERRAL_MILLIS,

@@ -5,6 +5,7 @@ import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.wire.BarrierRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.testkit.simulation.DishonestClient;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -95,6 +100,36 @@ class BusyReadScenarioTest extends ShardedScenario {
     assertThat(snapshots).allSatisfy(snapshot -> assertThat(snapshot.awaitResult()).isPresent());
     calls.forEach(Scenario::assertCommitted);
     auditRecords(List.of(KEY));
+  }
+
+  @Test
+  void deferredAttemptIsNotAbandonedForSilentOwners() {
+    startShardedCluster(createSettings());
+    SimulatedClient writer = addClient();
+    DishonestClient reader =
+        new DishonestClient(cluster, MemberScenario.createMember("ada", "read:" + KEY), List.of());
+    BarrierRequest.Builder barrier =
+        BarrierRequest.newBuilder().addKeys(ByteString.copyFromUtf8(KEY)).setLeaseMillis(3_500);
+    reader.sendMessage(Message.newBuilder().setBarrierRequest(barrier.setBarrierId(1)));
+    cluster.runFor(Duration.ofMillis(100));
+    List<Envelope> requests = watchMessages(Messages.LOCK_REQUEST.and(matchSenders(writer)));
+
+    TransactionRequest request =
+        TransactionRequest.newBuilder()
+            .expect(KEY, 1)
+            .put(KEY, "11")
+            .expect(otherKey, 1)
+            .put(otherKey, "9")
+            .build();
+    TransactionBody transfer =
+        transaction ->
+            transaction.read(
+                List.of(KEY, otherKey), records -> transaction.commit(request), () -> {});
+    assertCommitted(startTransaction(writer, transfer));
+
+    assertThat(cluster.sumCounters()).containsKey("requests_deferred_by_barriers");
+    assertThat(requests.stream().map(sent -> sent.message().getLockRequest().getAttemptId()))
+        .containsOnly(requests.get(0).message().getLockRequest().getAttemptId());
   }
 
   private static TransactionRequest.Builder createAdd(long delta) {

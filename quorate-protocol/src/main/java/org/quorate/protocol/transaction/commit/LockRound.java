@@ -36,6 +36,9 @@ abstract class LockRound extends QuorumCall<Vote> {
 
   private boolean hasUnlockedVote;
 
+  /** The number of transmissions when an owner last reported that a barrier defers the request. */
+  private int deferredSendCount;
+
   LockRound(Attempt attempt, Collection<ByteString> keys, boolean hasChanges) {
     super(attempt.getContext(), keys, LockRound::isFinal);
     this.attempt = attempt;
@@ -74,6 +77,11 @@ abstract class LockRound extends QuorumCall<Vote> {
     return !isSatisfied(target)
         && !Keys.isReceiptKey(target.getKey())
         && !target.getTally().hasQuorum(vote -> true);
+  }
+
+  /** Returns whether an owner has deferred the latest transmission, and so is not silent. */
+  final boolean isDeferred() {
+    return deferredSendCount == getSendCount();
   }
 
   /** Runs before each retransmission for a {@code target} with {@link #isLongWait}. */
@@ -155,6 +163,10 @@ abstract class LockRound extends QuorumCall<Vote> {
   protected final void handleReply(Peer sender, Message message) {
     if (message.hasOutcomeReply()) {
       attempt.handleOutcome(message.getOutcomeReply());
+      return;
+    }
+    if (message.getVotes().getDeferred()) {
+      deferredSendCount = getSendCount();
       return;
     }
     sampleTimes(sender, message.getVotes().getNetworkTimeMillis(), 0);

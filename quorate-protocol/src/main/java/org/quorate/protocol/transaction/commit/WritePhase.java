@@ -259,6 +259,7 @@ final class WritePhase implements FloorCheck.Listener {
       if (isBlocked(target) && attempt.getOwners().hasGrantedOtherRecord(target.getKey())) {
         attempt.abandon(new AttemptFailure(Kind.BLOCKED, target.getKey()));
       } else if (!target.getTally().hasQuorum(vote -> true)
+          && !isDeferred()
           && writeSet.isInline(target.getKey())
           && Iterables.any(getTargets(), this::isWrittenRecord)
           // R11: overloaded owners are only slow, and another attempt would add to their work.

@@ -32,6 +32,7 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
+import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
 import org.quorate.protocol.transaction.value.ValueDownloads;
 import org.quorate.protocol.wire.Decision;
@@ -365,6 +366,9 @@ public final class SnapshotRead {
     /** The value of {@link #requiredTimestamp} at the latest transmission. */
     private long transmittedRequiredTimestamp;
 
+    private Timer followTimer = Timer.NONE;
+    private boolean isFollowing;
+
     Round(long timestamp) {
       super(SnapshotRead.this.context, keys, entry -> !entry.getIncomplete());
       this.timestamp = timestamp;
@@ -527,10 +531,24 @@ public final class SnapshotRead {
       // An attempt that can only commit above the timestamp has no effect on this read.
       Decision decision =
           locks.getMinTimestamp(lock) > timestamp ? Records.ABANDON : locks.findDecision(lock);
-      if (decision == null) {
+      if (decision != null) {
+        return decision;
+      } else if (isFollowing) {
         locks.subscribe(lock);
+      } else if (followTimer == Timer.NONE) {
+        long delayMillis = context.requester().getRoundTrip().getMeanMillis();
+        followTimer = context.schedule(delayMillis, this::startFollowing);
       }
-      return decision;
+      return null;
+    }
+
+    /** Most locks end within a round trip, and their owners then answer without a subscription. */
+    private void startFollowing() {
+      if (!isClosed()) {
+        isFollowing = true;
+        heldEntries.removeIf(held -> getTarget(held.getRecord().getKey()).getTally().hasQuorum());
+        handleEntries(ImmutableList.of());
+      }
     }
 
     private long computeRequiredTimestamp(ReadReply.Entry entry) {
