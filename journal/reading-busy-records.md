@@ -58,6 +58,10 @@ A client whose minimum timestamp is above the stale one reads with a bound of 0,
 would raise the marks of other keys. A client with a state directory does not store its minimum
 timestamp. It limits the bound to half of its own age instead, which needs no sync.
 
+The checker first required stale snapshots to order all commits as executions do. A random run refuted
+that: an execution that reads with locks and does not commit leaves no read mark, so it may follow real time
+where the timestamps do not. Stale snapshots are checked against commits, pages and all other snapshots.
+
 ## Datagrams of a snapshot
 
 `read-heavy --duration 25s`: 20 snapshots for each booking, on 7 nodes. A reader had subscribed to the

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * reads without them, and if both are acyclic, over commits, snapshots and refusals with them.
  *
  * <p>A discarded execution may see two unrelated commits in another order than real time or another
- * execution. It is in no other cycle.
+ * execution. It is in no other cycle. A stale snapshot follows the commit timestamps, on which the
+ * locks of an execution that does not commit have no effect, so the two may differ in the same way.
  */
 final class SerializabilityCheck {
   private static final int MAX_CITED_STEP_COUNT = 20;
@@ -57,7 +59,12 @@ final class SerializabilityCheck {
 
     List<Integer> commitCycle = graph.findCycle(node -> !readNodes.get(node));
     reportCycle(Rule.COMMIT_CYCLE, commitCycle);
-    List<Integer> cycle = findReadCycle(firstTimeNode);
+    List<Integer> cycle =
+        findReadCycle(node -> node < firstTimeNode && !hasKind(node, ReadSet.Kind.STALE_SNAPSHOT));
+    if (cycle.isEmpty()) {
+      cycle =
+          graph.findCycle(node -> node < firstTimeNode && !hasKind(node, ReadSet.Kind.EXECUTION));
+    }
     long readCount = cycle.stream().filter(readNodes::get).count();
     if (readCount > 0) {
       reportCycle(readCount == 1 ? Rule.NON_ATOMIC_READ : Rule.SNAPSHOT_CYCLE, cycle);
@@ -67,11 +74,11 @@ final class SerializabilityCheck {
   }
 
   /** Returns a cycle that does not have both a discarded execution and another execution. */
-  private List<Integer> findReadCycle(int firstTimeNode) {
+  private List<Integer> findReadCycle(IntPredicate isIncluded) {
     BitSet separatedNodes = new BitSet();
     while (true) {
       List<Integer> cycle =
-          graph.findCycle(node -> node < firstTimeNode && !separatedNodes.get(node));
+          graph.findCycle(node -> isIncluded.test(node) && !separatedNodes.get(node));
       int discardedNode =
           cycle.stream()
               .filter(node -> matchesReads(node, ReadSet::isDiscarded))
@@ -84,13 +91,16 @@ final class SerializabilityCheck {
           graph.findCycle(
               node ->
                   node == discardedNode
-                      || (node < firstTimeNode
-                          && !matchesReads(node, reads -> reads.kind == ReadSet.Kind.EXECUTION)));
+                      || (isIncluded.test(node) && !hasKind(node, ReadSet.Kind.EXECUTION)));
       if (!ownCycle.isEmpty()) {
         return ownCycle;
       }
       separatedNodes.set(discardedNode);
     }
+  }
+
+  private boolean hasKind(int node, ReadSet.Kind kind) {
+    return matchesReads(node, reads -> reads.kind == kind);
   }
 
   private boolean matchesReads(int node, Predicate<ReadSet> predicate) {

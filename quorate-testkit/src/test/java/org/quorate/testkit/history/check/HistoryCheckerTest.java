@@ -436,6 +436,17 @@ class HistoryCheckerTest {
     history.addOperation(createStaleSnapshot(78, 5, X1, Y0)).assertViolations(Rule.NON_ATOMIC_READ);
   }
 
+  @Test
+  void reportsStaleSnapshotThatContradictsSnapshotButNotExecution() {
+    history
+        .addCreation(1, 1, 2, COMMITTED, "x")
+        .addCreation(2, 3, 4, COMMITTED, "y")
+        .addCall(3, 0, 7, CallResult.REFUSED_ABORTED, createExecution(5, List.of(X1, Y0)))
+        .addOperation(createStaleSnapshot(77, 5, X0, createRead("y", 1, "t2")))
+        .assertValid();
+    history.addSnapshot(0, 5, X1, Y0).assertViolations(Rule.SNAPSHOT_CYCLE);
+  }
+
   /** Returns a snapshot with a staleness of 5 s. */
   private static Operation createStaleSnapshot(long client, int second, Read... reads) {
     long micros = HistoryBuilder.toMicros(second);
