@@ -11,6 +11,7 @@ CONSTANTS
   MaxNonce,     \* how many sessions the delegates open in all
   MaxRival,     \* how often the rival writes
   IsDishonest,  \* whether the member sends every possible message
+  IsProcedure,  \* whether the delegate runs the function, and answers the read with its nonce only
   Weakening     \* "None", or the name of the one rule to break
 
 None == -1
@@ -55,13 +56,15 @@ Send(kind, d, nonce) ==
 
 End(result) == member' = [member EXCEPT !.state = result] /\ UNCHANGED steps
 
+ReadReplyKind == IF IsProcedure THEN "nonce" ELSE "records"
+
 IsRunning == member.state \in {"new", "read", "executing", "commit", "rejected"}
 
 Receive(reply) ==
   /\ reply.from = member.delegate /\ reply.step = member.step
   /\ member.nonce \in {0, reply.nonce}
-  /\ member.state = (IF reply.kind = "records" THEN "read" ELSE "commit")
-  /\ member' = IF reply.kind = "records"
+  /\ member.state = (IF reply.kind = ReadReplyKind THEN "read" ELSE "commit")
+  /\ member' = IF reply.kind = ReadReplyKind
                THEN [member EXCEPT !.state = "executing", !.nonce = reply.nonce,
                                    !.read = reply.version]
                ELSE [member EXCEPT !.state = "rejected"]
@@ -75,7 +78,7 @@ MemberNext ==
      \/ member.state \in {"executing", "rejected"} /\ Send("commit", member.delegate, member.nonce)
      \/ \E reply \in replies : Receive(reply)
      (* A snapshot of its own may be older or newer than the locked record. *)
-     \/ /\ member.state = "executing" /\ UNCHANGED steps
+     \/ /\ member.state = "executing" /\ ~IsProcedure /\ UNCHANGED steps
         /\ \E version \in 0..slot.version : member' = [member EXCEPT !.read = version]
      \/ End("vanished")
      \/ /\ \/ receipt = "aborted"
@@ -113,12 +116,14 @@ AcceptStep(step) ==
   /\ step.kind = "commit" => ~isLate \/ Weakening = "NoStartDeadline"
   /\ sessions' = [sessions EXCEPT
        ![step.to].step = step.step,
-       ![step.to].request = IF step.kind = "commit"
+       ![step.to].request = IF step.kind = "commit" \/ Weakening = "EarlyStepCommits"
                             THEN [step |-> step.step, version |-> step.version] ELSE NoRequest]
   /\ isLeaked' = \/ isLeaked
                  \/ step.kind = "readSecret" /\ Weakening = "ReadRightUnchecked"
                  \/ step.kind = "declareSecret" /\ Weakening = "ReturnDeclaredRecords"
-  /\ UNCHANGED <<stored, holder, nonceCount, replies>>
+  /\ IF IsProcedure /\ step.kind = "read" THEN Reply(step.to, "nonce", step.step, None)
+                                          ELSE UNCHANGED replies
+  /\ UNCHANGED <<stored, holder, nonceCount>>
 
 Lock(d) ==
   /\ sessions[d].step > 0 /\ holder = "nobody"
@@ -127,7 +132,7 @@ Lock(d) ==
   /\ sessions' = [sessions EXCEPT
        ![d].read = slot.version,
        ![d].isChecked = slot.owner # "rival" \/ (@ /\ Weakening = "CheckOwnerOnce")]
-  /\ Reply(d, "records", sessions[d].step, slot.version)
+  /\ IF IsProcedure THEN UNCHANGED replies ELSE Reply(d, "records", sessions[d].step, slot.version)
   /\ UNCHANGED <<stored, nonceCount, isLeaked>>
 
 (* After the member's silence, or by recovery, which the delegate does not notice. *)
@@ -142,10 +147,11 @@ Refuse(d) ==
   /\ UNCHANGED <<stored, holder, nonceCount, isLeaked>>
 
 Commit(d) ==
-  LET session == sessions[d] IN
+  LET session == sessions[d]
+      read == IF IsProcedure THEN session.read ELSE session.request.version IN
   /\ holder = d /\ session.request # NoRequest /\ session.isChecked
-  /\ session.request.version = session.read \/ Weakening = "SkipComparison"
-  /\ commits' = commits \cup {[read |-> session.request.version, version |-> slot.version,
+  /\ read = session.read \/ Weakening = "SkipComparison"
+  /\ commits' = commits \cup {[read |-> read, version |-> slot.version,
                                owner |-> slot.owner, isLate |-> isLate]}
   /\ slot' = [slot EXCEPT !.version = @ + 1, !.owner = "member"]
   /\ receipt' = "committed" /\ holder' = "nobody"

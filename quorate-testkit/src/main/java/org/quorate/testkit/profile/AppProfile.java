@@ -66,11 +66,14 @@ public record AppProfile(
     SEPARATE,
     /** The same, by members that may only debit the deposits and append to the ledgers. */
     @JsonProperty("restricted")
-    RESTRICTED;
+    RESTRICTED,
+    /** Members call a published procedure, and the ordinary records are its listings. */
+    @JsonProperty("procedure")
+    PROCEDURE;
 
     /** Returns whether deposits and ledgers are a second set of records. */
     public boolean isSeparate() {
-      return this == SEPARATE || this == RESTRICTED;
+      return this == SEPARATE || this == RESTRICTED || this == PROCEDURE;
     }
   }
 

@@ -162,7 +162,8 @@ final class AppProcess extends ForwardingNetwork implements Scheduler {
   private static boolean requestsLocks(Message message) {
     return message.hasLockRequest()
         || message.getDelegationRequest().getEntriesCount() > 0
-        || message.getDelegationRequest().getReadsCount() > 0;
+        || message.getDelegationRequest().getReadsCount() > 0
+ || !message.getDelegationRequest().getProcedure().getName().isEmpty();
   }
 
   @Override

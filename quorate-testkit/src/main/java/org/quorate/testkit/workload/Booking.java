@@ -120,7 +120,12 @@ final class Booking implements TransactionBody {
   public void execute(TransactionContext transaction) {
     requireNonNull(call).recorder().startExecution();
     report.getTimer().countExecution();
-    runFunction(transaction, plan.readSteps().iterator(), new HashMap<>());
+if (plan.procedureCall() == null) {
+      runFunction(transaction, plan.readSteps().iterator(), new HashMap<>());
+    } else {
+      call.recorder().recordRequest(requireNonNull(workload.dataset().getProcedure()).predictUpdates(plan.procedureCall(), call.id()));
+      transaction.callProcedure();
+    }
   }
 
   private void runFunction(
@@ -209,7 +214,7 @@ final class Booking implements TransactionBody {
     client.getProcess().setOnFirstLockRequest(() -> handleFirstLockRequest(started));
     CallSpec spec =
         new CallSpec(
-            this, CallOptions.DEFAULT.withPhaseObserver(report.getTimer()), this::handleEvent);
+            this, CallOptions.DEFAULT.withPhaseObserver(report.getTimer()).withProcedureCall(plan.procedureCall()), this::handleEvent);
     client
         .getCoordinator()
         .runTransaction(id, timeoutMillis, spec, result -> finishCall(started, result));
@@ -311,7 +316,7 @@ final class Booking implements TransactionBody {
         }
       }
       boolean isDeclined =
-          kind == CallResult.REFUSED_GUARD || (isCancelled && kind == CallResult.REFUSED_ABORTED);
+          kind == CallResult.REFUSED_GUARD || (result instanceof TransactionResult.Refused refused && refused.requirement() != null) || (isCancelled && kind == CallResult.REFUSED_ABORTED);
       if (result instanceof TransactionResult.Refused && !isDeclined) {
         arrival.addLatency("refusal", workload.getElapsedMillis(arrival.scheduledMicros()));
       }

@@ -1,5 +1,7 @@
 package org.quorate.testkit.workload;
 
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.ProcedureCall;
 import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,13 +18,14 @@ import org.quorate.api.VersionedValue;
  * @param declaredKeys the keys of guarded updates that are declared before the last read
  * @param functionMillis how long the function runs after its reads
  * @param declines whether the function then declines
+ * @param procedureCall replaces the function, and then {@code amounts} only names the records
  */
 record BookingPlan(
     Map<Integer, Long> amounts,
     List<List<String>> readSteps,
     List<String> declaredKeys,
     int functionMillis,
-    boolean declines) {
+    boolean declines, @Nullable ProcedureCall procedureCall) {
   List<String> listKeys(Dataset dataset) {
     return amounts.keySet().stream().map(dataset::getKey).toList();
   }
@@ -31,6 +34,9 @@ record BookingPlan(
    * Returns the keys that the function has named when its first read, or else its commit, starts.
    */
   List<String> listFirstKeys(Dataset dataset) {
+    if (procedureCall != null) {
+      return List.of();
+    }
     return readSteps.isEmpty() || (readSteps.size() == 1 && !declaredKeys.isEmpty())
         ? listKeys(dataset)
         : readSteps.get(0);

@@ -15,6 +15,11 @@ record BookingPlanner(AppProfile app, Dataset dataset, RecordPicker picker, Rand
 
   /** Draws a booking that includes {@code requiredIndexes}. */
   BookingPlan drawBooking(List<Integer> requiredIndexes) {
+BookingProcedure procedure = dataset.getProcedure();
+    if (procedure != null) {
+      List<Integer> picks = List.copyOf(picker.pickIndexes(List.of(), 2));
+      return procedure.createPlan(picks.get(0), picks.get(1), random);
+    }
     boolean hasUpdates = random.nextDouble() < app.updateFraction();
     List<Integer> indexes =
         new ArrayList<>(picker.pickIndexes(requiredIndexes, picker.drawRecordCount()));
@@ -84,6 +89,6 @@ record BookingPlanner(AppProfile app, Dataset dataset, RecordPicker picker, Rand
         random.nextDouble() < app.slowFunctionFraction()
             ? app.slowMs()
             : random.nextInt(app.maxFunctionMs() + 1),
-        random.nextDouble() < app.declineFraction());
+        random.nextDouble() < app.declineFraction(), /* procedureCall= */ null);
   }
 }

@@ -23,7 +23,7 @@ final class BulkLoader {
   /** Owners whose disks stall refuse at once, so the calls must be spread over time. */
   private static final long RETRY_DELAY_MILLIS = 500;
 
-  private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(1);
+  static final Duration LOAD_TIMEOUT = Duration.ofMinutes(1);
 
   private final Dataset dataset;
   private final Client client;

@@ -1,5 +1,6 @@
 package org.quorate.testkit.workload;
 
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.math.BigDecimal;
@@ -56,6 +57,7 @@ public final class Dataset {
   private final int firstLedgerIndex;
   private final int largeLedgerCount;
   private final String largeLedgerPadding;
+  private final @Nullable BookingProcedure procedure;
   private final List<Long> tierBalances = new ArrayList<>();
   private final List<Integer> busyRecordTiers = new ArrayList<>();
 
@@ -99,6 +101,25 @@ public final class Dataset {
       Limits.checkSnapshotSize(
           busyAccountCount, reads.busyWatchCount() == 0 && reads.maxStalenessMs() > 0);
     }
+    boolean hasProcedure = profile.app().updates() == AppProfile.Updates.PROCEDURE;
+    checkArgument(!hasProcedure || !guarded, "--guarded does not apply to app.updates = \"procedure\"");
+    procedure = hasProcedure ? new BookingProcedure(
+                new BookingProcedure.Layout(
+                    runPrefix, getTierPrefix(0), getLedgerPrefix(),
+                    new BookingProcedure.IndexRange(firstDepositIndex, depositCount),
+                    new BookingProcedure.IndexRange(firstBusyAccountIndex, firstLedgerIndex - firstBusyAccountIndex),
+                    new BookingProcedure.IndexRange(firstLedgerIndex, largeLedgerCount)),
+                records.valueBytes(), profile.app().declaresWrites()) : null;
+  }
+
+  /** Returns null unless the bookings call a procedure. */
+  @Nullable BookingProcedure getProcedure() {
+    return procedure;
+  }
+
+  /** Returns the lowest index of a record that the history has. The listings precede it. */
+  int getFirstRecordedIndex() {
+    return procedure == null ? 0 : firstDepositIndex;
   }
 
   /** Returns whether bookings use guarded updates. Values then consist of the balance alone. */
@@ -165,12 +186,18 @@ public final class Dataset {
 
   /** Returns the key of record {@code index}. */
   public String getKey(int index) {
+if (procedure != null && index < firstDepositIndex) {
+      return procedure.getListingPrefix() + index;
+    }
     String prefix = isLedger(index) ? getLedgerPrefix() : getTierPrefix(getTier(index));
     return prefix + (isRestricted && isWritable(index) ? WRITABLE_INFIX : "") + index;
   }
 
   /** Returns the permissions of the clients that book. */
   public List<Permission> getPermissions() {
+if (procedure != null) {
+      return List.of(procedure.getPermission());
+    }
     if (!isRestricted) {
       return List.of(Permission.parse("read,write:" + runPrefix + "*"));
     }
@@ -196,8 +223,8 @@ public final class Dataset {
     for (int tier = 0; tier < tierBalances.size(); tier++) {
       entries.add(new Operation.InitialRange(getTierPrefix(tier), 1, tierBalances.get(tier)));
     }
-    long total = IntStream.range(0, firstLedgerIndex).mapToLong(this::getInitialBalance).sum();
-    entries.add(new Operation.ConservedSum(getAccountPrefix(), firstLedgerIndex, total));
+    long total = IntStream.range(getFirstRecordedIndex(), firstLedgerIndex).mapToLong(this::getInitialBalance).sum();
+    entries.add(new Operation.ConservedSum(getAccountPrefix(), firstLedgerIndex - getFirstRecordedIndex(), total));
     if (largeLedgerCount > 0) {
       entries.add(
           new Operation.InitialRecords(
@@ -210,6 +237,9 @@ public final class Dataset {
 
   /** Returns the first version's value of record {@code index}. */
   public byte[] createInitialValue(int index) {
+    if (procedure != null && index < firstDepositIndex) {
+      return procedure.createListing(index);
+    }
     return isLedger(index)
         ? largeLedgerPadding.getBytes(StandardCharsets.US_ASCII)
         : encodeValue(index, getInitialBalance(index), "");

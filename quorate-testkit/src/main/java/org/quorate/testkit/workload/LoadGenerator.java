@@ -107,6 +107,14 @@ public final class LoadGenerator {
         .loadRecords(indexes, concurrency, random);
   }
 
+  /** Publishes the procedure of the bookings, if they call one. One share does that. */
+  public CompletableFuture<Void> publishProcedure() {
+    BookingProcedure procedure = workload.dataset().getProcedure();
+    return procedure == null
+        ? CompletableFuture.completedFuture(null)
+        : serviceClient.synchronizeClock().thenCompose(unused -> BulkLoader.createRecords(serviceClient, procedure.createPublication(), BulkLoader.LOAD_TIMEOUT));
+  }
+
   /** Creates this share's clients, each of which downloads the routes. */
   public CompletableFuture<Void> warmUpClients() {
     return serviceClient
@@ -148,6 +156,10 @@ public final class LoadGenerator {
 
   /** Returns the indexes of the records that bookings have picked. */
   public BitSet getTouchedRecords() {
+BookingProcedure procedure = workload.dataset().getProcedure();
+    if (procedure != null) {
+      procedure.listFeeStripes().forEach(touchedRecords::set);
+    }
     return touchedRecords;
   }
 
@@ -155,7 +167,7 @@ public final class LoadGenerator {
   public CompletableFuture<Void> auditRecords(IntStream indexes) {
     Dataset dataset = workload.dataset();
     return Futures.runConcurrently(
-        BulkLoader.groupByPosition(dataset, indexes, random),
+        BulkLoader.groupByPosition(dataset, indexes.filter(index -> index >= dataset.getFirstRecordedIndex()), random),
         AUDIT_CONCURRENCY,
         batch -> {
           List<String> keys = Arrays.stream(batch).mapToObj(dataset::getKey).toList();

@@ -204,6 +204,7 @@ public final class RandomRun {
     otherKeys.addAll(hasChangeFeed ? ChangeWorkload.KEYS : List.of());
     otherKeys.addAll(extensions.hasHolds() ? HoldWorkload.KEYS : List.of());
     otherKeys.addAll(extensions.hasRevocations() ? RevocationWorkload.KEYS : List.of());
+otherKeys.addAll(extensions.hasProcedures() ? ProcedureWorkload.KEYS : List.of());
     RandomObservers observers =
         new RandomObservers(cluster, workload.getGenerator(), otherKeys, counters);
     observers.start(plan.faultPhaseMillis());
@@ -235,6 +236,10 @@ public final class RandomRun {
     if (revocations != null) {
       revocations.start((int) plan.faultPhaseMillis());
     }
+ProcedureWorkload procedures = extensions.hasProcedures() ? new ProcedureWorkload(cluster, counters) : null;
+    if (procedures != null) {
+      procedures.start((int) plan.faultPhaseMillis());
+    }
     faults.start();
     cluster.runFor(Duration.ofMillis(plan.faultPhaseMillis()));
     faults.stopFaults();
@@ -254,7 +259,8 @@ public final class RandomRun {
                 && (changes == null || changes.isFinished())
                 && (holds == null || holds.isFinished())
                 && (revocations == null || revocations.isFinished())
-                && (members == null || members.isFinished()));
+                && (procedures == null || procedures.isFinished())
+&& (members == null || members.isFinished()));
 
     cluster.logEvent("progress check starts");
     checkProgress(
@@ -294,6 +300,9 @@ public final class RandomRun {
     }
     if (revocations != null) {
       revocations.checkFinalState();
+    }
+    if (procedures != null) {
+      procedures.checkFinalState(/* hadFork= */ !rollbacks.listForkedAnswers().isEmpty());
     }
     progress.auditRecords(Stream.concat(order.getKeys().stream(), otherKeys.stream()).toList());
     order.checkFinalState();

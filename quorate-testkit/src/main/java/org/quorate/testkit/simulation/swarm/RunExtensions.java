@@ -14,18 +14,22 @@ import java.util.SplittableRandom;
  * @param hasRevocations whether an operator revokes running members
  * @param zoneCount the named zones among which the nodes are drawn, or 0
  * @param volunteerFraction the probability that a node after the first two is a volunteer
+ * @param hasProcedures whether members book through published procedures
  */
 record RunExtensions(
     List<Integer> siblingCounts,
     boolean hasHolds,
     boolean hasRevocations,
     int zoneCount,
-    double volunteerFraction) {
+    double volunteerFraction, boolean hasProcedures) {
   /** Lower seeds have no extension, because tests and mutations depend on their histories. */
   static final long FIRST_EXTENDED_SEED = 1_001;
 
   /** For the same reason, lower seeds have neither zones nor volunteers. */
   static final long FIRST_ZONED_SEED = 1_051;
+
+  /** For the same reason, lower seeds call no procedure. */
+  static final long FIRST_PROCEDURE_SEED = 1_101;
 
   private static final int MAX_MACHINE_COUNT = 7;
 
@@ -39,7 +43,7 @@ record RunExtensions(
           /* hasHolds= */ false,
           /* hasRevocations= */ false,
           /* zoneCount= */ 0,
-          /* volunteerFraction= */ 0);
+          /* volunteerFraction= */ 0, /* hasProcedures= */ false);
     }
     Choices choices = new Choices(new Random(new SplittableRandom(~seed).nextLong()));
     boolean hasSiblings = choices.drawChance(0.4) && plan.nodeCount() <= MAX_MACHINE_COUNT;
@@ -53,7 +57,7 @@ record RunExtensions(
         hasHolds,
         hasRevocations,
         hasZones ? choices.drawInteger(2, 5) : 0,
-        hasZones ? choices.drawElement(List.of(0.0, 0.3, 0.7)) : 0);
+        hasZones ? choices.drawElement(List.of(0.0, 0.3, 0.7)) : 0, seed >= FIRST_PROCEDURE_SEED && choices.drawChance(0.5));
   }
 
   private static List<Integer> drawSiblingCounts(Choices choices, int machineCount) {
