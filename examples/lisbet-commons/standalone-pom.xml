@@ -36,6 +36,17 @@
       <artifactId>quorate-test-cluster</artifactId>
       <version>${quorate.version}</version>
     </dependency>
+    <!-- Only the steward's service publishes procedures. A phone does not need this. -->
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-procedure</artifactId>
+      <version>${quorate.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.jr</groupId>
+      <artifactId>jackson-jr-objects</artifactId>
+      <version>2.23.0</version>
+    </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>

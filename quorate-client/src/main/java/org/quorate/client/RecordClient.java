@@ -215,8 +215,8 @@ public interface RecordClient extends AutoCloseable {
    * refused as {@code DECLINED}, with its {@link TransactionResult.Refused#requirement}.
    *
    * @param arguments a String, Long, Integer or Boolean for each parameter
-   * @throws IllegalArgumentException if the call breaks a limit of {@link org.quorate.api.ProcedureCall}, or {@code
-   *     id} is dated more than the retention period ahead
+   * @throws IllegalArgumentException if the call breaks a limit of {@link
+   *     org.quorate.api.ProcedureCall}, or {@code id} is dated more than the retention period ahead
    * @throws TransactionIdReusedException if {@code id} has committed another call or a request
    * @throws IllegalStateException inside a transaction function that has read a key
    */

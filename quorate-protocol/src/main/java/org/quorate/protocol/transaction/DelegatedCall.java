@@ -82,8 +82,7 @@ public final class DelegatedCall implements DelegatedSteps, RemoteFunction, Dele
 
   private boolean isReading;
   private boolean hasValidatedReads;
-  private boolean isBelowFutureWatermark;
-  private long commitTimestamp;
+  private final ResultDetails details = new ResultDetails();
 
   /** Ends the call after a read that exceeds the quota. */
   private Timer endTimer = Timer.NONE;
@@ -341,13 +340,10 @@ public final class DelegatedCall implements DelegatedSteps, RemoteFunction, Dele
         isAborted && (step.getKind() != Kind.DECLINE || phase != Phase.SUBMITTED)
             ? DelegationReply.newBuilder()
             : DelegationCodec.encodeResult(step.explainResult(result), limit);
-    reply.setIsBelowFutureWatermark(isBelowFutureWatermark);
-    if (result.isCommitted()) {
-      reply.setCommitTimestamp(commitTimestamp);
-    }
     boolean hasComparedReads = phase == Phase.SUBMITTED && hasAllRecords();
     phase = Phase.ANSWERED;
-    listener.handleReply(reply.setHasValidatedReads(hasComparedReads && hasValidatedReads));
+    listener.handleReply(
+        details.completeReply(reply).setHasValidatedReads(hasComparedReads && hasValidatedReads));
   }
 
   @Override
@@ -376,11 +372,8 @@ public final class DelegatedCall implements DelegatedSteps, RemoteFunction, Dele
   private void handleEvent(CallEvent event) {
     if (event instanceof CallEvent.ReadOrder order) {
       hasValidatedReads = order.isValidated();
-    } else if (event instanceof CallEvent.FutureWatermark) {
-      isBelowFutureWatermark = true;
-    } else if (event instanceof CallEvent.CommitTimestamp commit) {
-      commitTimestamp = commit.timestamp();
     }
+    details.handleEvent(event);
   }
 
   /** A mismatch refuses the delegate's own ID, and the member decides whether to rerun. */

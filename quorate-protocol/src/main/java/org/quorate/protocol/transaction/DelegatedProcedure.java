@@ -59,7 +59,7 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
   /** The refusal of a call that this class has ended for another cause than its procedure's. */
   private @Nullable TransactionResult failure;
 
-  private boolean isBelowFutureWatermark;
+  private final ResultDetails details = new ResultDetails();
   private Timer earlyTimer = Timer.NONE;
   private Timer failureTimer = Timer.NONE;
   private Timer cacheRequest = Timer.NONE;
@@ -182,9 +182,8 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
   private void handleEvent(CallEvent event) {
     if (event instanceof CallEvent.ReadOrder order) {
       requireNonNull(execution).hasValidatedReads = order.isValidated();
-    } else if (event instanceof CallEvent.FutureWatermark) {
-      isBelowFutureWatermark = true;
     }
+    details.handleEvent(event);
   }
 
   private void handleResult(TransactionResult result, @Nullable AdmissionLimit limit) {
@@ -194,7 +193,7 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
     listener.handleEnd();
     TransactionResult reported = requireNonNull(execution).explainResult(result);
     DelegationReply.Builder reply = DelegationCodec.encodeResult(reported, limit);
-    listener.handleReply(reply.setIsBelowFutureWatermark(isBelowFutureWatermark));
+    listener.handleReply(details.completeReply(reply));
   }
 
   @Override

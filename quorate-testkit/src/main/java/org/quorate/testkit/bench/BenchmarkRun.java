@@ -219,7 +219,11 @@ public final class BenchmarkRun {
     results.getMeasurements().getHistogram("load").addLatency(loadMillis);
     LOGGER.info("Loaded in {} ms; waiting for splits and handoffs to end", loadMillis);
     if (share.index() == 0) {
-      runOnAllLoops(index -> index == 0 ? generators.get(0).publishProcedure() : CompletableFuture.completedFuture(null));
+      runOnAllLoops(
+          index ->
+              index == 0
+                  ? generators.get(0).publishProcedure()
+                  : CompletableFuture.completedFuture(null));
       workload.dataset().describeInitialState().forEach(workload.recorder()::recordOperation);
     }
     waitForShares("loaded");

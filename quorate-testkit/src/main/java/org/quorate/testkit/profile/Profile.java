@@ -46,9 +46,13 @@ public record Profile(
                 && repair.outages().isEmpty()),
         "app.public_clients needs app.uniform_vanishing, and excludes app.prepared,"
             + " repair.outages, coordinators.resume_fraction and clients.wrong_clock_fraction");
-checkArgument(
+    checkArgument(
         app.updates() != AppProfile.Updates.PROCEDURE
-            || (!app.publicClients() && busyRecords.isEmpty() && sale.bookingsPerSecond == 0 && load.snapshotsPerBooking == 0 && clients.watchedRecordCount == 0),
+            || (!app.publicClients()
+                && busyRecords.isEmpty()
+                && sale.bookingsPerSecond == 0
+                && load.snapshotsPerBooking == 0
+                && clients.watchedRecordCount == 0),
         "app.updates = \"procedure\" excludes app.public_clients, busy_records, sale, load.snapshots_per_booking and clients.watched_record_count");
     busyRecords = List.copyOf(busyRecords);
   }

@@ -37,7 +37,7 @@ public final class Profiles {
           "fee-account-stale",
           "fee-stripes",
           "read-heavy",
-"lending-procedure",
+          "lending-procedure",
           "whole-app",
           "unprepared",
           "skewed",

@@ -163,7 +163,7 @@ final class AppProcess extends ForwardingNetwork implements Scheduler {
     return message.hasLockRequest()
         || message.getDelegationRequest().getEntriesCount() > 0
         || message.getDelegationRequest().getReadsCount() > 0
- || !message.getDelegationRequest().getProcedure().getName().isEmpty();
+        || !message.getDelegationRequest().getProcedure().getName().isEmpty();
   }
 
   @Override

@@ -120,10 +120,13 @@ final class Booking implements TransactionBody {
   public void execute(TransactionContext transaction) {
     requireNonNull(call).recorder().startExecution();
     report.getTimer().countExecution();
-if (plan.procedureCall() == null) {
+    if (plan.procedureCall() == null) {
       runFunction(transaction, plan.readSteps().iterator(), new HashMap<>());
     } else {
-      call.recorder().recordRequest(requireNonNull(workload.dataset().getProcedure()).predictUpdates(plan.procedureCall(), call.id()));
+      call.recorder()
+          .recordRequest(
+              requireNonNull(workload.dataset().getProcedure())
+                  .predictUpdates(plan.procedureCall(), call.id()));
       transaction.callProcedure();
     }
   }
@@ -214,7 +217,11 @@ if (plan.procedureCall() == null) {
     client.getProcess().setOnFirstLockRequest(() -> handleFirstLockRequest(started));
     CallSpec spec =
         new CallSpec(
-            this, CallOptions.DEFAULT.withPhaseObserver(report.getTimer()).withProcedureCall(plan.procedureCall()), this::handleEvent);
+            this,
+            CallOptions.DEFAULT
+                .withPhaseObserver(report.getTimer())
+                .withProcedureCall(plan.procedureCall()),
+            this::handleEvent);
     client
         .getCoordinator()
         .runTransaction(id, timeoutMillis, spec, result -> finishCall(started, result));
@@ -316,7 +323,10 @@ if (plan.procedureCall() == null) {
         }
       }
       boolean isDeclined =
-          kind == CallResult.REFUSED_GUARD || (result instanceof TransactionResult.Refused refused && refused.requirement() != null) || (isCancelled && kind == CallResult.REFUSED_ABORTED);
+          kind == CallResult.REFUSED_GUARD
+              || (result instanceof TransactionResult.Refused refused
+                  && refused.requirement() != null)
+              || (isCancelled && kind == CallResult.REFUSED_ABORTED);
       if (result instanceof TransactionResult.Refused && !isDeclined) {
         arrival.addLatency("refusal", workload.getElapsedMillis(arrival.scheduledMicros()));
       }

@@ -1,11 +1,11 @@
 package org.quorate.testkit.workload;
 
-import org.jspecify.annotations.Nullable;
-import org.quorate.api.ProcedureCall;
 import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.ProcedureCall;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
@@ -25,7 +25,8 @@ record BookingPlan(
     List<List<String>> readSteps,
     List<String> declaredKeys,
     int functionMillis,
-    boolean declines, @Nullable ProcedureCall procedureCall) {
+    boolean declines,
+    @Nullable ProcedureCall procedureCall) {
   List<String> listKeys(Dataset dataset) {
     return amounts.keySet().stream().map(dataset::getKey).toList();
   }

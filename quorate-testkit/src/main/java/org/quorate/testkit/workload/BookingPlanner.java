@@ -15,7 +15,7 @@ record BookingPlanner(AppProfile app, Dataset dataset, RecordPicker picker, Rand
 
   /** Draws a booking that includes {@code requiredIndexes}. */
   BookingPlan drawBooking(List<Integer> requiredIndexes) {
-BookingProcedure procedure = dataset.getProcedure();
+    BookingProcedure procedure = dataset.getProcedure();
     if (procedure != null) {
       List<Integer> picks = List.copyOf(picker.pickIndexes(List.of(), 2));
       return procedure.createPlan(picks.get(0), picks.get(1), random);
@@ -89,6 +89,7 @@ BookingProcedure procedure = dataset.getProcedure();
         random.nextDouble() < app.slowFunctionFraction()
             ? app.slowMs()
             : random.nextInt(app.maxFunctionMs() + 1),
-        random.nextDouble() < app.declineFraction(), /* procedureCall= */ null);
+        random.nextDouble() < app.declineFraction(),
+        /* procedureCall= */ null);
   }
 }

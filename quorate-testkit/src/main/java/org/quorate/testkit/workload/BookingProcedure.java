@@ -102,9 +102,12 @@ final class BookingProcedure {
             .replace("$ACCOUNTS", layout.accountPrefix)
             .replace("$LEDGERS", layout.ledgerPrefix)
             .replace("$DEPOSIT", Integer.toString(DEPOSIT_AMOUNT))
-            .replace("$HELD", deposits.first + " + (account + " + getHeldOffset() + ") % " + deposits.count)
+            .replace(
+                "$HELD",
+                deposits.first + " + (account + " + getHeldOffset() + ") % " + deposits.count)
             .replace("$LENDER", declaresLender ? "lender" : "listing.lender")
-            .replace("$FEE", layout.feeStripes.first + " + hashText(id) % " + layout.feeStripes.count)
+            .replace(
+                "$FEE", layout.feeStripes.first + " + hashText(id) % " + layout.feeStripes.count)
             .replace("$FIRST_LEDGER", Integer.toString(layout.ledgers.first))
             .replace("$LEDGER_COUNT", Integer.toString(layout.ledgers.count))
             .getBytes(UTF_8);
@@ -140,7 +143,9 @@ final class BookingProcedure {
     return IntStream.range(0, layout.feeStripes.count).map(layout.feeStripes::selectIndex);
   }
 
-  /** Returns the booking of {@code item}, by the member whose deposit is as popular as {@code pick}. */
+  /**
+   * Returns the booking of {@code item}, by the member whose deposit is as popular as {@code pick}.
+   */
   BookingPlan createPlan(int item, int pick, Random random) {
     int lender = findLender(item);
     int account = layout.deposits.first + pick / 2;

@@ -1,6 +1,5 @@
 package org.quorate.testkit.workload;
 
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.math.BigDecimal;
@@ -14,6 +13,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.Permission;
 import org.quorate.api.VersionedValue;
@@ -102,14 +102,22 @@ public final class Dataset {
           busyAccountCount, reads.busyWatchCount() == 0 && reads.maxStalenessMs() > 0);
     }
     boolean hasProcedure = profile.app().updates() == AppProfile.Updates.PROCEDURE;
-    checkArgument(!hasProcedure || !guarded, "--guarded does not apply to app.updates = \"procedure\"");
-    procedure = hasProcedure ? new BookingProcedure(
+    checkArgument(
+        !hasProcedure || !guarded, "--guarded does not apply to app.updates = \"procedure\"");
+    procedure =
+        hasProcedure
+            ? new BookingProcedure(
                 new BookingProcedure.Layout(
-                    runPrefix, getTierPrefix(0), getLedgerPrefix(),
+                    runPrefix,
+                    getTierPrefix(0),
+                    getLedgerPrefix(),
                     new BookingProcedure.IndexRange(firstDepositIndex, depositCount),
-                    new BookingProcedure.IndexRange(firstBusyAccountIndex, firstLedgerIndex - firstBusyAccountIndex),
+                    new BookingProcedure.IndexRange(
+                        firstBusyAccountIndex, firstLedgerIndex - firstBusyAccountIndex),
                     new BookingProcedure.IndexRange(firstLedgerIndex, largeLedgerCount)),
-                records.valueBytes(), profile.app().declaresWrites()) : null;
+                records.valueBytes(),
+                profile.app().declaresWrites())
+            : null;
   }
 
   /** Returns null unless the bookings call a procedure. */
@@ -186,7 +194,7 @@ public final class Dataset {
 
   /** Returns the key of record {@code index}. */
   public String getKey(int index) {
-if (procedure != null && index < firstDepositIndex) {
+    if (procedure != null && index < firstDepositIndex) {
       return procedure.getListingPrefix() + index;
     }
     String prefix = isLedger(index) ? getLedgerPrefix() : getTierPrefix(getTier(index));
@@ -195,7 +203,7 @@ if (procedure != null && index < firstDepositIndex) {
 
   /** Returns the permissions of the clients that book. */
   public List<Permission> getPermissions() {
-if (procedure != null) {
+    if (procedure != null) {
       return List.of(procedure.getPermission());
     }
     if (!isRestricted) {
@@ -223,8 +231,13 @@ if (procedure != null) {
     for (int tier = 0; tier < tierBalances.size(); tier++) {
       entries.add(new Operation.InitialRange(getTierPrefix(tier), 1, tierBalances.get(tier)));
     }
-    long total = IntStream.range(getFirstRecordedIndex(), firstLedgerIndex).mapToLong(this::getInitialBalance).sum();
-    entries.add(new Operation.ConservedSum(getAccountPrefix(), firstLedgerIndex - getFirstRecordedIndex(), total));
+    long total =
+        IntStream.range(getFirstRecordedIndex(), firstLedgerIndex)
+            .mapToLong(this::getInitialBalance)
+            .sum();
+    entries.add(
+        new Operation.ConservedSum(
+            getAccountPrefix(), firstLedgerIndex - getFirstRecordedIndex(), total));
     if (largeLedgerCount > 0) {
       entries.add(
           new Operation.InitialRecords(

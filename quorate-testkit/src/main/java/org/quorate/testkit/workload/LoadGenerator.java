@@ -112,7 +112,12 @@ public final class LoadGenerator {
     BookingProcedure procedure = workload.dataset().getProcedure();
     return procedure == null
         ? CompletableFuture.completedFuture(null)
-        : serviceClient.synchronizeClock().thenCompose(unused -> BulkLoader.createRecords(serviceClient, procedure.createPublication(), BulkLoader.LOAD_TIMEOUT));
+        : serviceClient
+            .synchronizeClock()
+            .thenCompose(
+                unused ->
+                    BulkLoader.createRecords(
+                        serviceClient, procedure.createPublication(), BulkLoader.LOAD_TIMEOUT));
   }
 
   /** Creates this share's clients, each of which downloads the routes. */
@@ -156,7 +161,7 @@ public final class LoadGenerator {
 
   /** Returns the indexes of the records that bookings have picked. */
   public BitSet getTouchedRecords() {
-BookingProcedure procedure = workload.dataset().getProcedure();
+    BookingProcedure procedure = workload.dataset().getProcedure();
     if (procedure != null) {
       procedure.listFeeStripes().forEach(touchedRecords::set);
     }
@@ -167,7 +172,8 @@ BookingProcedure procedure = workload.dataset().getProcedure();
   public CompletableFuture<Void> auditRecords(IntStream indexes) {
     Dataset dataset = workload.dataset();
     return Futures.runConcurrently(
-        BulkLoader.groupByPosition(dataset, indexes.filter(index -> index >= dataset.getFirstRecordedIndex()), random),
+        BulkLoader.groupByPosition(
+            dataset, indexes.filter(index -> index >= dataset.getFirstRecordedIndex()), random),
         AUDIT_CONCURRENCY,
         batch -> {
           List<String> keys = Arrays.stream(batch).mapToObj(dataset::getKey).toList();

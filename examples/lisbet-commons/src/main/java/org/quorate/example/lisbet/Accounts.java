@@ -18,16 +18,12 @@ import org.quorate.client.CredentialIssuer;
 import org.quorate.client.RecordClient;
 import org.quorate.client.Transaction;
 
-/**
- * Members, their balances and their ledgers. The steward's transactions have the full invite, so
- * they neither read nor append to a member's index or spending, which a modified app can fill with
- * anything.
- */
+/** Members, their balances and their ledgers. */
 final class Accounts {
   static final int LEDGER_PAGE_SIZE = 100;
 
-  /** Every booking pays into it. Members may credit this prefix, and no name has an underscore. */
-  static final StripedCounter FEES = new StripedCounter("deposit/_fees", 16);
+  /** Every booking pays into it. book.json picks the stripe. */
+  static final StripedCounter FEES = new StripedCounter("fees", 16);
 
   /** A member's record and available balance, from one snapshot. */
   record Account(Member member, long balance) {
@@ -56,24 +52,22 @@ final class Accounts {
     }
   }
 
-  /**
-   * Returns the invite that the sign-up service gives a member's phone. It can lower the member's
-   * balance and move that amount, but can raise no balance by more.
-   */
+  /** Returns the invite that the sign-up service gives a member's phone. It can write no key. */
   static Invite issueInvite(CredentialIssuer issuer, String name) {
     Booking.checkName(name);
     List<Permission> permissions =
-        Stream.of(
-                "read:config/*",
-                "read:item/*",
-                "read,own:slot/*",
-                "read:" + Notifications.getInboxPartition(name) + "*",
-                "read:" + getMemberKey(name),
-                "read:ledger/" + name + "/*",
-                "read,write:" + getIndexPartition(name) + "*",
-                "read,debit:" + getDepositKey(name),
-                "credit:deposit/*",
-                "read,append:spending/" + name + "/*")
+        Stream.concat(
+                Commons.PROCEDURE_NAMES.stream().map(procedure -> "call:" + procedure),
+                Stream.of(
+                    "read:item/*",
+                    "read:slot/*",
+                    "read:" + Notifications.getInboxPartition(name) + "*",
+                    "read:" + getMemberKey(name),
+                    "read:ledger/" + name + "/*",
+                    "read:" + getIndexPartition(name) + "*",
+                    "read:" + getDepositKey(name),
+                    "read:lending/" + name + "/*",
+                    "read:spending/" + name + "/*"))
             .map(Permission::parse)
             .toList();
     return issuer.createMemberInvite(name, permissions, Duration.ofDays(30));
@@ -92,18 +86,9 @@ final class Accounts {
     }
   }
 
-  /** Called before the first read, this saves a round trip where the caller may write balances. */
+  /** Called before the first read, this saves a round trip. */
   static void declareBalanceChange(Transaction transaction, String name) {
     transaction.declareWrites(getDepositKey(name));
-  }
-
-  /** Runs on a phone. The store refuses a balance below 0. */
-  static void debitBalance(Transaction transaction, Booking booking, long amount) {
-    String name = booking.member();
-    transaction.add(getDepositKey(name), -amount, /* min= */ 0, /* max= */ Long.MAX_VALUE);
-    transaction.append(
-        getSpendingKey(name, YearMonth.from(booking.day())),
-        "-" + amount + " booked " + booking + "\n");
   }
 
   /** Runs on the steward's service, and adds a ledger entry. */
@@ -139,12 +124,17 @@ final class Accounts {
     return readLines(client, getLedgerKey(name, pageIndex));
   }
 
-  /** Returns what the member's app has recorded for the days of {@code month}, oldest first. */
+  /** Returns what the member has paid and got back for the days of {@code month}, oldest first. */
   static List<String> readSpending(RecordClient client, String name, YearMonth month) {
     return readLines(client, getSpendingKey(name, month));
   }
 
-  /** Returns "my bookings". The store has no queries, so the member's app keeps this index. */
+  /** Returns who has booked the member's items for the days of {@code month}, oldest first. */
+  static List<String> readLending(RecordClient client, String name, YearMonth month) {
+    return readLines(client, "lending/" + name + "/" + month);
+  }
+
+  /** Returns "my bookings". The store has no queries, so the procedures keep this index. */
   static List<String> listBookings(RecordClient client, String name) {
     return List.copyOf(
         Partitions.listValues(client, getIndexPartition(name), Codec.STRING).values());

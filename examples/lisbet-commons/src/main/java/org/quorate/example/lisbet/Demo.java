@@ -15,10 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.quorate.api.Invite;
 import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.CredentialIssuer;
@@ -63,11 +62,11 @@ public final class Demo {
   }
 
   private void runSteps() throws IOException, InterruptedException {
+    Commons.publishProcedures(client);
     commitTransaction(
         transaction -> {
           Catalog.addItem(transaction, DRILL, new Catalog.Item("lisbet", 20));
           Catalog.addItem(transaction, LADDER, new Catalog.Item("lisbet", 10));
-          Catalog.setFee(transaction, 1);
         });
     for (String name : MEMBER_NAMES) {
       commitTransaction(
@@ -82,8 +81,11 @@ public final class Demo {
     items.forEach((name, item) -> System.out.println("  " + name + ": deposit " + item.deposit()));
     checkState(items.size() == 2, "expected 2 items, got " + items);
 
-    System.out.println("\nAda's modified app sets her balance to 900.");
+    System.out.println(
+        "\nAda's modified app sets her balance to 900, and takes a slot without paying.");
     expectForbidden("ada", transaction -> transaction.put(Accounts.getDepositKey("ada"), "900"));
+    String freeSlotKey = Commons.getSlotKey(new Booking("ada", DRILL, DAY));
+    expectForbidden("ada", transaction -> transaction.put(freeSlotKey, "{\"member\": \"ada\"}"));
 
     System.out.println("\nAda and Ben both see the drill free, and book it.");
     Booking winner = raceBookings(new Booking("ada", DRILL, DAY), new Booking("ben", DRILL, DAY));
@@ -94,11 +96,9 @@ public final class Demo {
 
     System.out.println("\nAda holds the ladder for 10 minutes, and Ben tries to book it.");
     Booking held = new Booking("ada", LADDER, DAY);
-    commitTransaction(
-        connectMember("ada"),
-        transaction -> Commons.holdItem(transaction, held, Duration.ofMinutes(10)));
+    checkCommitted(Commons.holdItem(connectMember("ada"), held, Duration.ofMinutes(10)));
     checkState(
-        !startBooking(new Booking("ben", LADDER, DAY), () -> {}).join(),
+        !startBooking(new Booking("ben", LADDER, DAY)).join(),
         "expected the hold to prevent the booking");
 
     System.out.println("\nAda's phone is killed as it sends her booking of the ladder.");
@@ -117,7 +117,7 @@ public final class Demo {
 
     System.out.println("\nA node stops. Ada cancels that booking, and the drill returns damaged.");
     cluster.stopNode(0);
-    commitTransaction(transaction -> Commons.cancelBooking(transaction, ladder));
+    checkCommitted(Commons.cancelBooking(connectMember("ada"), ladder));
     commitTransaction(transaction -> Commons.returnItem(transaction, winner, /* damageFee= */ 5));
 
     MEMBER_NAMES.forEach(this::printAccount);
@@ -183,41 +183,25 @@ public final class Demo {
 
   /** Returns the one booking that commits. */
   private Booking raceBookings(Booking first, Booking second) throws IOException {
-    // Each commits only after both have read the same slot.
-    AtomicInteger readCount = new AtomicInteger();
-    CompletableFuture<Void> bothRead = new CompletableFuture<>();
-    Runnable waitForRival =
-        () -> {
-          if (readCount.incrementAndGet() == 2) {
-            bothRead.complete(null);
-          }
-          bothRead.orTimeout(1, TimeUnit.MINUTES).join();
-        };
-    CompletableFuture<Boolean> firstWins = startBooking(first, waitForRival);
-    CompletableFuture<Boolean> secondWins = startBooking(second, waitForRival);
+    CompletableFuture<Boolean> firstWins = startBooking(first);
+    CompletableFuture<Boolean> secondWins = startBooking(second);
     checkState(firstWins.join() ^ secondWins.join(), "expected exactly one booking to commit");
     return firstWins.join() ? first : second;
   }
 
-  /** Books on a new client, and runs {@code beforeCommit} after each execution's reads. */
-  private CompletableFuture<Boolean> startBooking(Booking booking, Runnable beforeCommit)
-      throws IOException {
+  /** Books on a new client. */
+  private CompletableFuture<Boolean> startBooking(Booking booking) throws IOException {
     QuorateClient memberClient = connectMember(booking.member());
-    Catalog.Price price = Catalog.readPrice(memberClient, booking.item()).orElseThrow();
-    return memberClient
-        .runTransactionAsync(
-            memberClient.createTransactionId(),
-            transaction -> {
-              Commons.bookItem(transaction, booking, price);
-              beforeCommit.run();
-            })
+    Catalog.Item item = Catalog.readItem(memberClient, booking.item()).orElseThrow();
+    TransactionId id = memberClient.createTransactionId();
+    return CompletableFuture.supplyAsync(() -> Commons.bookItem(memberClient, id, booking, item))
         .thenApply(
             result -> {
               if (result instanceof TransactionResult.Refused refused) {
                 System.out.println("  " + booking.member() + ": not booked: " + refused.detail());
                 return false;
               }
-              checkState(result.isCommitted(), "expected a commit, got " + result);
+              checkCommitted(result);
               System.out.println("  " + booking.member() + ": booked");
               return true;
             });
@@ -279,11 +263,10 @@ public final class Demo {
   }
 
   private void commitTransaction(TransactionFunction function) {
-    commitTransaction(client, function);
+    checkCommitted(client.runTransaction(function));
   }
 
-  private static void commitTransaction(QuorateClient caller, TransactionFunction function) {
-    TransactionResult result = caller.runTransaction(function);
+  private static void checkCommitted(TransactionResult result) {
     checkState(result.isCommitted(), "expected a commit, got " + result);
   }
 

@@ -104,7 +104,6 @@ final class Notifications {
   }
 
   private static void handleSlotKey(RecordClient steward, String key) {
-    // A modified app can create any key under the prefix, which must not stop the feed.
     Matcher fields = SLOT_KEY.matcher(key);
     if (fields.matches()) {
       Catalog.readItem(steward, ItemId.parseText(fields.group("item")))

@@ -94,20 +94,15 @@ public final class Phone {
   }
 
   private void bookItem(FallbackClient client, Booking booking) throws IOException {
-    Catalog.Price price = Catalog.readPrice(client, booking.item()).orElse(null);
-    if (price == null) {
+    Catalog.Item item = Catalog.readItem(client, booking.item()).orElse(null);
+    if (item == null) {
       System.out.println("not booked: item " + booking.item() + " does not exist");
       return;
     }
     // The ID and its label stay in the outbox until the member has seen a final result.
     TransactionId id = client.createTransactionId(booking.toString());
-    TransactionResult result =
-        client.runTransaction(
-            id,
-            transaction -> {
-              Commons.bookItem(transaction, booking, price);
-              System.out.println("sending " + booking);
-            });
+    System.out.println("sending " + booking);
+    TransactionResult result = Commons.bookItem(client, id, booking, item);
     if (result instanceof TransactionResult.Refused refused) {
       System.out.println(
           "not booked: "

@@ -1,7 +1,6 @@
 package org.quorate.example.lisbet;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
@@ -34,7 +33,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.ChangeEvent;
 import org.quorate.api.Invite;
 import org.quorate.api.Limits;
-import org.quorate.api.OwnedValue;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionResult;
@@ -42,19 +40,19 @@ import org.quorate.client.ClientOptions;
 import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.RecordClient;
-import org.quorate.client.Transaction;
 import org.quorate.client.TransactionFunction;
 import org.quorate.client.http.FallbackClient;
 import org.quorate.example.lisbet.Catalog.Item;
-import org.quorate.example.lisbet.Catalog.Price;
 import org.quorate.testcluster.TestCluster;
 
 @Timeout(120)
 class CommonsTest {
   private static final ItemId DRILL = new ItemId("elm", "drill");
   private static final Item ITEM = new Item("lisbet", 20);
-  private static final Price PRICE = new Price(20, /* fee= */ 0);
   private static final Booking BOOKING = new Booking("ada", DRILL, LocalDate.of(2030, 6, 1));
+  private static final Booking NEXT_DAY = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
+  private static final YearMonth MONTH = YearMonth.from(BOOKING.day());
+  private static final Duration HOLD = Duration.ofMinutes(10);
 
   @TempDir Path directory;
   private TestCluster cluster;
@@ -65,9 +63,10 @@ class CommonsTest {
   void bookDrill() throws IOException {
     cluster = TestCluster.start(1);
     client = cluster.connectClient();
+    Commons.publishProcedures(client);
     commitTransaction(transaction -> Catalog.addItem(transaction, DRILL, ITEM));
     ada = addMember("ada");
-    commitTransaction(ada, transaction -> Commons.bookItem(transaction, BOOKING, PRICE));
+    assertCommitted(bookItem(ada, BOOKING));
   }
 
   @AfterEach
@@ -76,113 +75,126 @@ class CommonsTest {
   }
 
   @Test
+  void bookingPaysFeeAndWritesBothLedgers() throws IOException {
+    assertThat(readAccount("ada").balance()).isEqualTo(9);
+    assertThat(client.getSum(Accounts.FEES)).isEqualTo(1);
+    assertThat(Accounts.readLending(addMember("lisbet"), "lisbet", MONTH))
+        .containsExactly("ada booked elm/drill on 2030-06-01");
+  }
+
+  @Test
   void refusesWholeBookingWhenBalanceIsBelowDeposit() {
-    Booking nextDay = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
+    assertThat(getRefusal(bookItem(ada, NEXT_DAY)).kind()).isEqualTo(RefusalKind.BELOW_MINIMUM);
 
-    assertThat(
-            expectRefusal(ada, transaction -> Commons.bookItem(transaction, nextDay, PRICE)).kind())
-        .isEqualTo(RefusalKind.BELOW_MINIMUM);
-    assertThat(Commons.isBooked(client, nextDay)).isFalse();
+    assertThat(Commons.isBooked(client, NEXT_DAY)).isFalse();
     assertThat(Accounts.listBookings(ada, "ada")).containsExactly(BOOKING.toString());
-    assertThat(Accounts.readSpending(ada, "ada", YearMonth.from(BOOKING.day())))
-        .containsExactly("-20 booked " + BOOKING);
+    assertThat(Accounts.readSpending(ada, "ada", MONTH))
+        .containsExactly("-21 booked elm/drill on 2030-06-01");
+    assertThat(Accounts.readLending(client, "lisbet", MONTH)).hasSize(1);
   }
 
   @Test
-  void memberCannotRaiseOwnDeposit() throws IOException {
-    addMember("ben");
-    List<TransactionFunction> attempts =
+  void modifiedAppCanWriteNoKey() {
+    for (String key :
         List.of(
-            transaction -> transaction.put("deposit/ada", "900"),
-            transaction -> Accounts.payDeposit(transaction, "ada", 900),
-            transaction -> {
-              transaction.add("deposit/ada", 880, 0, Long.MAX_VALUE);
-              transaction.add("deposit/ada/drill/later", 20, 0, Long.MAX_VALUE);
-            },
-            transaction -> Commons.cancelBooking(transaction, BOOKING),
-            transaction -> transferToAda(transaction, "deposit/ben"),
-            transaction -> transferToAda(transaction, Commons.getHeldDepositKey(BOOKING)));
+            "deposit/ada",
+            "deposit/ada/elm/drill/2030-06-01",
+            "slot/elm/drill/~/2030-06-01",
+            "slot/elm/drill/~/2030-06-02",
+            "hold/ada",
+            "booking/ada/~/elm/drill/2030-06-02",
+            "spending/ada/2030-06",
+            "lending/lisbet/2030-06",
+            "member/ada",
+            "item/elm/~/drill")) {
+      List<TransactionFunction> attempts =
+          List.of(
+              transaction -> transaction.put(key, "900"),
+              transaction -> transaction.delete(key),
+              transaction -> transaction.add(key, 1),
+              transaction -> transaction.add(key, -1),
+              transaction -> transaction.append(key, "0"));
 
-    assertThat(attempts)
-        .extracting(attempt -> expectRefusal(ada, attempt).reason())
-        .containsOnly(RefusalReason.FORBIDDEN);
-    assertThat(Accounts.readAccount(ada, "ada").orElseThrow().balance()).isEqualTo(10);
+      assertThat(attempts)
+          .extracting(attempt -> getRefusal(ada.runTransaction(attempt)).reason())
+          .containsOnly(RefusalReason.FORBIDDEN);
+    }
   }
 
   @Test
-  void refundsOnlyWhatModifiedAppHasPaid() {
-    Booking nextDay = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
-    commitTransaction(ada, transaction -> Commons.bookItem(transaction, nextDay, new Price(1, 0)));
+  void modifiedAppCannotChooseItsTerms() {
+    Booking absent = new Booking("ada", new ItemId("elm", "absent"), BOOKING.day());
+    Booking past = new Booking("ada", DRILL, LocalDate.of(2020, 1, 1));
 
-    commitTransaction(transaction -> Commons.cancelBooking(transaction, nextDay));
+    List<TransactionResult> results =
+        List.of(
+            Commons.bookItem(ada, ada.createTransactionId(), NEXT_DAY, new Item("lisbet", 1)),
+            Commons.bookItem(ada, ada.createTransactionId(), NEXT_DAY, new Item("ada", 20)),
+            bookItem(ada, absent),
+            bookItem(ada, past),
+            Commons.cancelBooking(ada, past));
 
-    assertThat(readAccount("ada").balance()).isEqualTo(10);
+    assertThat(results)
+        .extracting(result -> getRefusal(result).requirement())
+        .containsExactly(
+            "listing_changed", "listing_changed", "unknown_item", "invalid_day", "too_late");
+    assertThat(getRefusal(Commons.holdItem(ada, NEXT_DAY, Duration.ofDays(3_650))).key())
+        .isEqualTo("seconds");
   }
 
   @Test
-  void memberCannotOverwriteOrDeleteAnotherMembersBooking() throws IOException {
+  void memberCannotTakeOrCancelAnotherMembersBooking() throws IOException {
     QuorateClient ben = addMember("ben");
-    String slotKey = Commons.getSlotKey(BOOKING);
-    List<TransactionFunction> attempts =
-        List.of(
-            transaction -> transaction.put(slotKey, OwnedValue.encodeValue("ben", null, "")),
-            transaction -> transaction.delete(slotKey));
 
-    assertThat(attempts)
-        .extracting(attempt -> expectRefusal(ben, attempt).kind())
-        .containsOnly(RefusalKind.OWNED_BY_OTHER);
+    assertThat(getRefusal(bookItem(ben, BOOKING)).requirement()).isEqualTo("taken");
+    assertThat(getRefusal(Commons.cancelBooking(ben, BOOKING)).requirement())
+        .isEqualTo("not_booked");
     assertThat(Commons.isBooked(ben, BOOKING)).isTrue();
   }
 
   @Test
   void declinesSecondBookingOrHoldOfOwnBooking() {
     commitTransaction(transaction -> Accounts.payDeposit(transaction, "ada", 30));
-    List<TransactionFunction> attempts =
-        List.of(
-            transaction -> Commons.bookItem(transaction, BOOKING, PRICE),
-            transaction -> Commons.holdItem(transaction, BOOKING, Duration.ofMinutes(10)));
 
-    assertThat(attempts)
-        .extracting(attempt -> expectRefusal(ada, attempt).detail())
-        .containsOnly("ada has elm/drill on 2030-06-01");
+    assertThat(List.of(bookItem(ada, BOOKING), Commons.holdItem(ada, BOOKING, HOLD)))
+        .extracting(result -> getRefusal(result).requirement())
+        .containsOnly("taken");
   }
 
   @Test
   void freesCancelledDayForAnotherMember() throws IOException {
     Booking rival = new Booking("ben", DRILL, BOOKING.day());
-    commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
+    assertCommitted(Commons.cancelBooking(ada, BOOKING));
 
-    commitTransaction(addMember("ben"), transaction -> Commons.bookItem(transaction, rival, PRICE));
+    assertCommitted(bookItem(addMember("ben"), rival));
 
     assertThat(Commons.isBooked(client, rival)).isTrue();
   }
 
   @Test
   void declinesNegativeAmounts() {
-    Booking nextDay = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
     List<TransactionFunction> attempts =
         List.of(
             transaction ->
                 Catalog.addItem(transaction, new ItemId("elm", "saw"), new Item("lisbet", -20)),
-            transaction -> Catalog.setFee(transaction, -1),
-            transaction -> Commons.bookItem(transaction, nextDay, new Price(20, -15)),
-            transaction -> Commons.bookItem(transaction, nextDay, new Price(-15, 0)),
             transaction -> Accounts.payDeposit(transaction, "ada", -5));
 
     assertThat(attempts)
         .extracting(attempt -> expectRefusal(attempt).detail())
         .allMatch(detail -> detail.contains("must not be negative"));
-    assertThat(readAccount("ada").balance()).isEqualTo(10);
+    assertThat(readAccount("ada").balance()).isEqualTo(9);
   }
 
   @Test
   void refundsCancelledBookingOnce() {
-    commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
+    assertCommitted(Commons.cancelBooking(ada, BOOKING));
 
-    assertThat(expectRefusal(transaction -> Commons.cancelBooking(transaction, BOOKING)).reason())
+    assertThat(getRefusal(Commons.cancelBooking(ada, BOOKING)).requirement())
+        .isEqualTo("not_booked");
+    assertThat(expectRefusal(transaction -> Commons.returnItem(transaction, BOOKING, 0)).reason())
         .isEqualTo(RefusalReason.DECLINED);
     assertThat(Commons.isBooked(client, BOOKING)).isFalse();
-    assertThat(readAccount("ada").balance()).isEqualTo(30);
+    assertThat(readAccount("ada").balance()).isEqualTo(29);
     assertThat(Accounts.listBookings(ada, "ada")).isEmpty();
   }
 
@@ -190,44 +202,9 @@ class CommonsTest {
   void keepsDamageFeeOnReturn() {
     commitTransaction(transaction -> Commons.returnItem(transaction, BOOKING, 5));
 
-    assertThat(readAccount("ada").balance()).isEqualTo(25);
+    assertThat(readAccount("ada").balance()).isEqualTo(24);
     assertThat(Accounts.readLedgerPage(ada, "ada", 0))
         .containsExactly("+30 paid in", "+15 returned " + BOOKING);
-  }
-
-  /** Each write may be refused. None that commits may redirect or block the steward's refund. */
-  @ParameterizedTest
-  @ValueSource(strings = {"ben ada@example.org 0\n", "unparsable"})
-  void returnIgnoresRecordsOfModifiedApp(String forgedValue) throws IOException {
-    addMember("ben");
-    Accounts.Account expectedAccount = readAccount("ben");
-    for (String key : List.of("member/ada", "booking/ada/~/elm/drill/2030-06-01")) {
-      ada.runTransaction(transaction -> transaction.put(key, forgedValue));
-    }
-    for (String key : List.of("ledger/ada/0", "spending/ada/2030-06")) {
-      String value = requireNonNullElse(client.getRecord(key).getString(), "");
-      String padding = "x".repeat(Limits.MAX_VALUE_BYTES - value.length());
-      ada.runTransaction(transaction -> transaction.append(key, padding));
-    }
-
-    commitTransaction(transaction -> Commons.returnItem(transaction, BOOKING, 5));
-
-    assertThat(readAccount("ben")).isEqualTo(expectedAccount);
-    assertThat(readAccount("ada").balance()).isEqualTo(25);
-  }
-
-  @Test
-  void chargesDamageFeeAfterMemberHasDeletedSlot() throws IOException {
-    Booking rival = new Booking("ben", DRILL, BOOKING.day());
-    commitTransaction(ada, transaction -> transaction.delete(Commons.getSlotKey(BOOKING)));
-    commitTransaction(addMember("ben"), transaction -> Commons.bookItem(transaction, rival, PRICE));
-
-    commitTransaction(transaction -> Commons.returnItem(transaction, BOOKING, 20));
-
-    assertThat(expectRefusal(transaction -> Commons.cancelBooking(transaction, BOOKING)).reason())
-        .isEqualTo(RefusalReason.DECLINED);
-    assertThat(readAccount("ada").balance()).isEqualTo(10);
-    assertThat(Commons.isBooked(client, rival)).isTrue();
   }
 
   @Test
@@ -246,53 +223,45 @@ class CommonsTest {
   }
 
   @Test
-  void cancelsBookingWhenLedgerPageIsFull() {
+  void returnsItemWhenLedgerPageIsFull() {
     for (int index = 1; index < Accounts.LEDGER_PAGE_SIZE; index++) {
       commitTransaction(transaction -> Accounts.payDeposit(transaction, "ada", 1));
     }
 
-    commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
+    commitTransaction(transaction -> Commons.returnItem(transaction, BOOKING, 0));
 
     assertThat(readAccount("ada").getLedgerPageCount()).isEqualTo(2);
     assertThat(Accounts.readLedgerPage(client, "ada", 1))
-        .containsExactly("+20 cancelled " + BOOKING);
+        .containsExactly("+20 returned " + BOOKING);
   }
 
   @Test
-  void keepsHeldDayForItsMember() throws IOException {
+  void keepsOneHeldDayForItsMember() throws IOException {
     QuorateClient ben = addMember("ben");
-    Booking held = new Booking("ben", DRILL, BOOKING.day().plusDays(1));
-    Booking rival = new Booking("ada", DRILL, held.day());
+    Booking held = new Booking("ben", DRILL, NEXT_DAY.day());
+    Booking later = new Booking("ben", DRILL, held.day().plusDays(1));
 
-    commitTransaction(
-        ben, transaction -> Commons.holdItem(transaction, held, Duration.ofMinutes(10)));
+    assertCommitted(Commons.holdItem(ben, held, HOLD));
 
     assertThat(Commons.isBooked(client, held)).isFalse();
-    assertThat(
-            expectRefusal(ada, transaction -> Commons.bookItem(transaction, rival, PRICE)).detail())
-        .startsWith("ben has elm/drill");
-    assertThat(
-            expectRefusal(ada, transaction -> transaction.delete(Commons.getSlotKey(held))).kind())
-        .isEqualTo(RefusalKind.OWNED_BY_OTHER);
-    commitTransaction(ben, transaction -> Commons.bookItem(transaction, held, PRICE));
+    assertThat(getRefusal(bookItem(ada, NEXT_DAY)).requirement()).isEqualTo("taken");
+    assertThat(getRefusal(Commons.holdItem(ben, later, HOLD)).requirement())
+        .isEqualTo("other_hold");
+    assertCommitted(bookItem(ben, held));
     assertThat(Commons.isBooked(client, held)).isTrue();
+    assertCommitted(Commons.holdItem(ben, later, HOLD));
   }
 
   @Test
   void booksDayWhoseHoldHasExpired() throws Exception {
     QuorateClient ben = addMember("ben");
-    Booking held = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
-    Booking rival = new Booking("ben", DRILL, held.day());
-    commitTransaction(
-        ada, transaction -> Commons.holdItem(transaction, held, Duration.ofSeconds(1)));
+    assertCommitted(Commons.holdItem(ada, NEXT_DAY, Duration.ofSeconds(1)));
     Instant afterExpiry = ada.getNetworkTime().plusSeconds(2);
     waitUntil(() -> ben.getNetworkTime().isAfter(afterExpiry));
 
-    commitTransaction(ben, transaction -> Commons.bookItem(transaction, rival, PRICE));
+    assertCommitted(bookItem(ben, new Booking("ben", DRILL, NEXT_DAY.day())));
 
-    assertThat(
-            expectRefusal(ada, transaction -> Commons.bookItem(transaction, held, PRICE)).detail())
-        .startsWith("ben has elm/drill");
+    assertThat(getRefusal(bookItem(ada, NEXT_DAY)).requirement()).isEqualTo("taken");
   }
 
   @Test
@@ -321,7 +290,7 @@ class CommonsTest {
     List<String> firstInbox = pollInbox(lender);
     assertThat(firstInbox).containsExactly("ada has booked elm/drill on 2030-06-01");
 
-    commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
+    assertCommitted(Commons.cancelBooking(ada, BOOKING));
 
     waitUntil(() -> !pollInbox(lender).equals(firstInbox));
     assertThat(pollInbox(lender)).containsExactly("elm/drill on 2030-06-01 is no longer booked");
@@ -367,28 +336,22 @@ class CommonsTest {
     commitTransaction(transaction -> transaction.delete("slot-key/" + event.computeKeyDigest()));
 
     Notifications.pollChanges(createClientWithResetFeed(), directory.resolve("cursor"));
-    commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
+    assertCommitted(Commons.cancelBooking(ada, BOOKING));
 
     waitUntil(() -> pollInbox(client).contains("elm/drill on 2030-06-01 is no longer booked"));
   }
 
   @Test
-  void sendsNoNotificationForHoldsOrInvalidSlots() throws Exception {
-    Booking held = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
-    commitTransaction(
-        ada,
-        transaction -> {
-          Commons.holdItem(transaction, held, Duration.ofMinutes(10));
-          transaction.put("slot/malformed", "ada");
-          transaction.put("slot/elm/absent/~/2030-06-01", "ada");
-          transaction.put("slot/elm/drill/~/2030-06-03", "ada");
-        });
+  void sendsNoNotificationForHolds() throws Exception {
+    assertCommitted(Commons.holdItem(ada, NEXT_DAY, HOLD));
+    assertCommitted(
+        bookItem(addMember("ben"), new Booking("ben", DRILL, NEXT_DAY.day().plusDays(1))));
 
     waitUntil(() -> pollInbox(client).size() >= 2);
 
     assertThat(pollInbox(client))
         .containsExactly(
-            "ada has booked elm/drill on 2030-06-01", "ada has booked elm/drill on 2030-06-03");
+            "ada has booked elm/drill on 2030-06-01", "ben has booked elm/drill on 2030-06-03");
   }
 
   @Test
@@ -400,16 +363,13 @@ class CommonsTest {
       assertThat(Commons.isBooked(ben, BOOKING)).isTrue();
       cluster.setUdpBlocked(true);
       assertThat(Catalog.listItems(ben, "elm")).containsOnlyKeys("drill");
-      commitTransaction(ben, transaction -> Commons.bookItem(transaction, nextDay, PRICE));
+      assertCommitted(bookItem(ben, nextDay));
 
       assertThat(ben.isUsingGateway()).isTrue();
-      assertThat(
-              expectRefusal(ben, transaction -> transaction.delete(Commons.getSlotKey(BOOKING)))
-                  .kind())
-          .isEqualTo(RefusalKind.OWNED_BY_OTHER);
+      assertThat(getRefusal(bookItem(ben, BOOKING)).requirement()).isEqualTo("taken");
     }
     assertThat(Commons.isBooked(client, nextDay)).isTrue();
-    assertThat(readAccount("ben").balance()).isEqualTo(10);
+    assertThat(readAccount("ben").balance()).isEqualTo(9);
   }
 
   @Test
@@ -432,7 +392,6 @@ class CommonsTest {
 
   @Test
   void commitsConcurrentBookingsThatShareFee() throws IOException {
-    commitTransaction(transaction -> Catalog.setFee(transaction, 3));
     List<String> names = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
     Map<String, QuorateClient> phones = new HashMap<>();
     for (String name : names) {
@@ -444,16 +403,14 @@ class CommonsTest {
     for (String name : names) {
       QuorateClient phone = requireNonNull(phones.get(name));
       Booking booking = new Booking(name, new ItemId("elm", name), BOOKING.day());
-      Price price = Catalog.readPrice(phone, booking.item()).orElseThrow();
       results.add(
-          phone.runTransactionAsync(
-              phone.createTransactionId(),
-              transaction -> Commons.bookItem(transaction, booking, price)));
+          CompletableFuture.supplyAsync(
+              () -> bookItem(phone, booking), task -> new Thread(task).start()));
     }
 
     assertThat(results).allMatch(result -> result.join().isCommitted());
-    assertThat(names).allMatch(name -> readAccount(name).balance() == 7);
-    assertThat(client.getRecord("config/fee").getVersion()).isEqualTo(1);
+    assertThat(names).allMatch(name -> readAccount(name).balance() == 9);
+    assertThat(client.getSum(Accounts.FEES)).isEqualTo(41);
   }
 
   /** Signs a member up, and returns a client with its credential. */
@@ -497,9 +454,8 @@ class CommonsTest {
     }
   }
 
-  private static void transferToAda(Transaction transaction, String sourceKey) {
-    transaction.add(sourceKey, -5, 0, Long.MAX_VALUE);
-    transaction.add("deposit/ada", 5, 0, Long.MAX_VALUE);
+  private static TransactionResult bookItem(RecordClient phone, Booking booking) {
+    return Commons.bookItem(phone, phone.createTransactionId(), booking, ITEM);
   }
 
   private Accounts.Account readAccount(String name) {
@@ -507,19 +463,18 @@ class CommonsTest {
   }
 
   private void commitTransaction(TransactionFunction function) {
-    commitTransaction(client, function);
+    assertCommitted(client.runTransaction(function));
   }
 
-  private static void commitTransaction(RecordClient caller, TransactionFunction function) {
-    assertThat(caller.runTransaction(function)).isInstanceOf(TransactionResult.Committed.class);
+  private static void assertCommitted(TransactionResult result) {
+    assertThat(result).isInstanceOf(TransactionResult.Committed.class);
   }
 
   private TransactionResult.Refused expectRefusal(TransactionFunction function) {
-    return expectRefusal(client, function);
+    return getRefusal(client.runTransaction(function));
   }
 
-  private static TransactionResult.Refused expectRefusal(
-      RecordClient caller, TransactionFunction function) {
-    return assertInstanceOf(TransactionResult.Refused.class, caller.runTransaction(function));
+  private static TransactionResult.Refused getRefusal(TransactionResult result) {
+    return assertInstanceOf(TransactionResult.Refused.class, result);
   }
 }

@@ -1,15 +1,13 @@
 package org.quorate.testkit.simulation.swarm;
 
-import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -76,8 +74,16 @@ final class ProcedureWorkload {
 
   static final List<String> KEYS =
       Stream.of(
-              IntStream.range(0, SLOT_COUNT).boxed().flatMap(slot -> Stream.of("lending/slot/" + slot, "lending/item/" + slot)),
-              SUBJECTS.stream().flatMap(name -> Stream.of(LOG_PREFIX + name, "lending/deposit/" + name, "lending/payee/" + name)),
+              IntStream.range(0, SLOT_COUNT)
+                  .boxed()
+                  .flatMap(slot -> Stream.of("lending/slot/" + slot, "lending/item/" + slot)),
+              SUBJECTS.stream()
+                  .flatMap(
+                      name ->
+                          Stream.of(
+                              LOG_PREFIX + name,
+                              "lending/deposit/" + name,
+                              "lending/payee/" + name)),
               Stream.of("lending/fee"),
               Stream.of("book", "cancel", "pay-in").map(name -> ProcedureCall.KEY_PREFIX + name))
           .flatMap(keys -> keys)
@@ -181,7 +187,8 @@ final class ProcedureWorkload {
     createId(
         caller,
         boundId -> {
-          TransactionId id = choices.drawChance(0.5) ? boundId : caller.createPortableTransactionId();
+          TransactionId id =
+              choices.drawChance(0.5) ? boundId : caller.createPortableTransactionId();
           if (vanishes) {
             var unused = caller.startProcedureCall(id, call);
             scheduleAction(choices.drawLogUniform(1, 2_000), caller::crash);
@@ -191,7 +198,11 @@ final class ProcedureWorkload {
           if (choices.drawChance(0.4)) {
             scheduleAction(
                 choices.drawLogUniform(1, 10_000),
-                () -> startCall(choices.drawChance(0.5) ? member : addMember(principal.subject()), id, call));
+                () ->
+                    startCall(
+                        choices.drawChance(0.5) ? member : addMember(principal.subject()),
+                        id,
+                        call));
           }
         });
   }
@@ -205,7 +216,8 @@ final class ProcedureWorkload {
     unfinishedCount--;
     if (result instanceof TransactionResult.Committed committed) {
       commits.add(committed);
-      counters.increment(committed.byEarlierCall() ? "procedure_retries_committed" : "procedure_commits");
+      counters.increment(
+          committed.byEarlierCall() ? "procedure_retries_committed" : "procedure_commits");
     } else if (result instanceof TransactionResult.Refused refused) {
       counters.increment(
           refused.requirement() != null

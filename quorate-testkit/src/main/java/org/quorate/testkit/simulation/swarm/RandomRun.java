@@ -204,7 +204,7 @@ public final class RandomRun {
     otherKeys.addAll(hasChangeFeed ? ChangeWorkload.KEYS : List.of());
     otherKeys.addAll(extensions.hasHolds() ? HoldWorkload.KEYS : List.of());
     otherKeys.addAll(extensions.hasRevocations() ? RevocationWorkload.KEYS : List.of());
-otherKeys.addAll(extensions.hasProcedures() ? ProcedureWorkload.KEYS : List.of());
+    otherKeys.addAll(extensions.hasProcedures() ? ProcedureWorkload.KEYS : List.of());
     RandomObservers observers =
         new RandomObservers(cluster, workload.getGenerator(), otherKeys, counters);
     observers.start(plan.faultPhaseMillis());
@@ -236,7 +236,8 @@ otherKeys.addAll(extensions.hasProcedures() ? ProcedureWorkload.KEYS : List.of()
     if (revocations != null) {
       revocations.start((int) plan.faultPhaseMillis());
     }
-ProcedureWorkload procedures = extensions.hasProcedures() ? new ProcedureWorkload(cluster, counters) : null;
+    ProcedureWorkload procedures =
+        extensions.hasProcedures() ? new ProcedureWorkload(cluster, counters) : null;
     if (procedures != null) {
       procedures.start((int) plan.faultPhaseMillis());
     }
@@ -260,7 +261,7 @@ ProcedureWorkload procedures = extensions.hasProcedures() ? new ProcedureWorkloa
                 && (holds == null || holds.isFinished())
                 && (revocations == null || revocations.isFinished())
                 && (procedures == null || procedures.isFinished())
-&& (members == null || members.isFinished()));
+                && (members == null || members.isFinished()));
 
     cluster.logEvent("progress check starts");
     checkProgress(

@@ -21,7 +21,8 @@ record RunExtensions(
     boolean hasHolds,
     boolean hasRevocations,
     int zoneCount,
-    double volunteerFraction, boolean hasProcedures) {
+    double volunteerFraction,
+    boolean hasProcedures) {
   /** Lower seeds have no extension, because tests and mutations depend on their histories. */
   static final long FIRST_EXTENDED_SEED = 1_001;
 
@@ -43,7 +44,8 @@ record RunExtensions(
           /* hasHolds= */ false,
           /* hasRevocations= */ false,
           /* zoneCount= */ 0,
-          /* volunteerFraction= */ 0, /* hasProcedures= */ false);
+          /* volunteerFraction= */ 0,
+          /* hasProcedures= */ false);
     }
     Choices choices = new Choices(new Random(new SplittableRandom(~seed).nextLong()));
     boolean hasSiblings = choices.drawChance(0.4) && plan.nodeCount() <= MAX_MACHINE_COUNT;
@@ -57,7 +59,8 @@ record RunExtensions(
         hasHolds,
         hasRevocations,
         hasZones ? choices.drawInteger(2, 5) : 0,
-        hasZones ? choices.drawElement(List.of(0.0, 0.3, 0.7)) : 0, seed >= FIRST_PROCEDURE_SEED && choices.drawChance(0.5));
+        hasZones ? choices.drawElement(List.of(0.0, 0.3, 0.7)) : 0,
+        seed >= FIRST_PROCEDURE_SEED && choices.drawChance(0.5));
   }
 
   private static List<Integer> drawSiblingCounts(Choices choices, int machineCount) {
