@@ -40,19 +40,16 @@ final class Variables {
   }
 
   Object evaluateValue(Expression expression) throws FailedCallException {
-    Object value;
     try {
-      value = expression.program().trace(valuesByName, this::chargeValue);
+      return expression.program().trace(valuesByName, this::chargeValue);
     } catch (CelEvaluationException exception) {
-      checkCost(expression);
       throw FailedCallException.createForField(
           expression.field(),
-          Ascii.toLowerCase(exception.getErrorCode().name()).replace('_', ' '),
+          cost > MAX_COST
+              ? "the execution has used more than " + MAX_COST + " characters and elements"
+              : Ascii.toLowerCase(exception.getErrorCode().name()).replace('_', ' '),
           String.valueOf(exception.getMessage()));
     }
-    // CEL absorbs the listener's exception in "failed || true".
-    checkCost(expression);
-    return value;
   }
 
   static FailedCallException createTypeError(Expression expression, Expected expected) {
@@ -69,6 +66,7 @@ final class Variables {
     return type.cast(value);
   }
 
+  /** It also throws for each enclosing node, so that "|| true" cannot absorb the exception. */
   private void chargeValue(CelExpr node, Object value) {
     if (value instanceof String text) {
       cost += text.length();
@@ -81,14 +79,6 @@ final class Variables {
     }
     if (cost > MAX_COST) {
       throw new IllegalStateException("cost " + cost + " exceeds " + MAX_COST);
-    }
-  }
-
-  private void checkCost(Expression expression) throws FailedCallException {
-    if (cost > MAX_COST) {
-      throw FailedCallException.createForField(
-          expression.field(),
-          "the execution has used more than " + MAX_COST + " characters and elements");
     }
   }
 }

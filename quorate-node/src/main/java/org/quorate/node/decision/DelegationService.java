@@ -287,7 +287,10 @@ public final class DelegationService {
         return;
       }
       reply = DelegationReply.newBuilder().setState(State.RUNNING).build();
-      sendState(request);
+      boolean startsProcedure = call == null && step.getProcedureCall() != null;
+      if (!startsProcedure) {
+        sendState(request);
+      }
       if (call != null) {
         call.startStep(step);
         return;
@@ -306,6 +309,10 @@ public final class DelegationService {
               : new DelegatedProcedure(
                   context.peer(), coordinator, requireNonNull(procedures), step, this);
       call.start();
+      if (startsProcedure && call != null) {
+        reply = reply.toBuilder().setHasRequestedLocks(call.hasRequestedLocks()).build();
+        sendState(request);
+      }
       onCall.scheduleIf(context.peer().isWideArea());
     }
 

@@ -18,12 +18,14 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Credits;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.procedure.Procedure;
 import org.quorate.protocol.procedure.ProcedureStep;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.ProcedureCache.Definition;
+import org.quorate.protocol.transaction.commit.Attempt;
 import org.quorate.protocol.transaction.commit.FailedCondition;
 import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Change;
@@ -126,6 +128,14 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
     step = next;
     requireNonNull(call).restartTimeout(next.getTimeoutMillis(/* elapsedMillis= */ 0));
     requireNonNull(execution).confirmDefinition();
+  }
+
+  @Override
+  public boolean hasRequestedLocks() {
+    Attempt attempt = requireNonNull(call).getOpenAttempt();
+    return attempt != null
+        && attempt.hasRequestedRecord()
+        && !context.routes().findOwners(Keys.getReceiptKey(getTransactionId())).isEmpty();
   }
 
   @Override

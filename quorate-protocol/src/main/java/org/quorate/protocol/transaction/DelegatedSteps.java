@@ -14,6 +14,11 @@ public interface DelegatedSteps {
   /** Replaces the latest step by {@code next}, which needs the two checks above. */
   void startStep(DelegatedStep next);
 
+  /** Returns whether a procedure has sent lock requests to the owners of the member's receipt. */
+  default boolean hasRequestedLocks() {
+    return false;
+  }
+
   /** Ends the call, which needs {@link #acceptsStep}. */
   void releaseLocks(boolean isDeclined);
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.Outcome;
 import org.quorate.api.ProcedureCall;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
@@ -23,6 +24,7 @@ import org.quorate.protocol.wire.DelegationRequest.Kind;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** A delegate runs a published procedure for a member. */
@@ -33,6 +35,20 @@ final class ProcedureScenarioTest extends ProcedureScenario {
   void startMember() {
     startProcedureCluster(3, createSettings());
     ada = addCaller("ada");
+  }
+
+  /** Leaves Ada with a measured delegate, which has cached a "book" whose keys are all known. */
+  private void prepareWideAreaMember() {
+    publishProcedure(SOURCE.replace("listing.lender", "'bob'"));
+    cluster
+        .getNetwork()
+        .setLinkModel(LinkModel.createUniform(Duration.ofMillis(100), Duration.ofMillis(110)));
+    runSeconds(30);
+    ada = cluster.addClient(createMember("ada", "call:*"));
+    assertRefused(
+        startCall(ada, ProcedureCall.createCall("book", Map.of("item", "saw", "day", 1))),
+        RefusalReason.DECLINED);
+    runSeconds(1);
   }
 
   @Test
@@ -161,6 +177,57 @@ final class ProcedureScenarioTest extends ProcedureScenario {
     assertThat(call.awaitResult())
         .isEqualTo(new TransactionResult.Committed(call.id(), false, 20L));
     verifyBooked();
+  }
+
+  @Test
+  void wideAreaCallNeedsOnlyItsDelegateAndIsStaged() {
+    prepareWideAreaMember();
+    List<Envelope> sent = watchMessages(envelope -> envelope.sender().equals(ada.getHost()));
+    List<Envelope> proposals =
+        watchMessages(envelope -> envelope.message().getRegisterRequest().hasProposal());
+
+    assertCommitted(startCall(ada, BOOKING));
+
+    assertThat(sent).allMatch(envelope -> envelope.message().hasDelegationRequest());
+    assertThat(sent.stream().map(Envelope::recipient).distinct()).hasSize(1);
+    assertThat(
+            sent.stream()
+                .map(envelope -> envelope.message().getDelegationRequest().getKind())
+                .distinct())
+        .startsWith(Kind.READ, Kind.COMMIT);
+    assertThat(proposals)
+        .isNotEmpty()
+        .allMatch(
+            envelope ->
+                envelope.message().getRegisterRequest().getProposal().getDecision().hasStaged());
+    verifyBooked();
+  }
+
+  /** A delegate that has to read the procedure first has requested no lock with its nonce. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idSettlesIfMemberAndDelegateVanish(boolean isCached) {
+    prepareWideAreaMember();
+    publishProcedure(SOURCE.replace("\"book\"", "\"borrow\""));
+    dropMessages(matchStep(Kind.COMMIT));
+    Call call =
+        startCall(ada, new ProcedureCall(isCached ? "book" : "borrow", BOOKING.arguments()));
+    SimulatedNode delegate =
+        findNode(
+            awaitMessage(
+                    envelope ->
+                        envelope.message().getDelegationReply().getState()
+                            == DelegationReply.State.RUNNING)
+                .sender());
+    cluster.runFor(Duration.ofMillis(1));
+    delegate.crash();
+
+    awaitMessage(matchStep(Kind.COMMIT));
+    ada.crashAfterTask();
+    runSeconds(29);
+
+    assertThat(addClient().startPeekOutcome(call.id()).awaitResult()).isEqualTo(Outcome.ABORTED);
+    verifyUnbooked();
   }
 
   @Test

@@ -58,6 +58,31 @@ class RandomRunTest {
             "staged_writes_broken");
   }
 
+  @Test
+  void seedsWithProceduresKeepEveryPromise() throws Exception {
+    Map<Long, String> failures = new ConcurrentSkipListMap<>();
+
+    SeedSummary summary =
+        SeedSummary.runSeeds(
+            RunExtensions.FIRST_PROCEDURE_SEED,
+            RunExtensions.FIRST_PROCEDURE_SEED + 19,
+            Runtime.getRuntime().availableProcessors(),
+            result -> {
+              if (result.hasUnexplainedFailure()) {
+                failures.put(result.seed(), String.valueOf(result.failure()));
+              }
+            });
+
+    assertThat(failures).as("replay one with: quorate simulate --seed N --trace").isEmpty();
+    assertThat(summary.getCounters())
+        .containsKeys(
+            "procedure_calls_outdated",
+            "procedure_calls_under_early_locks",
+            "procedure_requirements_failed",
+            "procedure_retries_committed",
+            "procedure_refusals_guard");
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void workloadFinishesWhenMostClientsHaveOnlyStaleAddresses(long seed) {
