@@ -310,7 +310,7 @@ final class BodyExecution implements TransactionContext {
                       : new UnvalidatedSnapshot(context, records);
               compareReads(records, keys, next);
             });
-    if (commit != null) {
+    if (commit != null || call.getOptions().procedureCall() != null) {
       read.setValueAdmission(call::admitValue);
     } else if (call.getOptions().remoteFunction().keepsIdOpen()
         || call.getOptions().hasDelegator()) {

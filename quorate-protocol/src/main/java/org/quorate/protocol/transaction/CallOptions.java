@@ -13,7 +13,8 @@ import org.quorate.api.ProcedureCall;
  * @param phaseObserver learns what the call waits for
  * @param remoteFunction the function for which the body stands, or {@link RemoteFunction#NONE}
  * @param delegator the member for whom this node commits, or {@link Delegator#NONE}
- * @param procedureCall what {@link TransactionContext#callProcedure} calls, or null
+ * @param procedureCall what {@link TransactionContext#callProcedure} calls, or a delegate runs; or
+ *     null
  */
 public record CallOptions(
     int callTag,

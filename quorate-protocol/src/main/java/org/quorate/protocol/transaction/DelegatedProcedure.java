@@ -93,7 +93,10 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
             coordinator,
             new CallSpec(
                 this::startExecution,
-                CallOptions.DEFAULT.withRemoteFunction(this).withDelegator(this),
+                CallOptions.DEFAULT
+                    .withRemoteFunction(this)
+                    .withDelegator(this)
+                    .withProcedureCall(procedureCall),
                 this::handleEvent),
             result -> handleResult(result, admission.findRejection()));
     call.setAdmission(admission);
@@ -380,7 +383,7 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
       if (key == null || key.isEmpty() || step.getMember().hasRight(Right.READ, key)) {
         return refused;
       }
-      String field = requireNonNull(evaluation).describeKey(key);
+      String field = evaluation == null ? "writes" : evaluation.describeKey(key);
       return new FailedCondition(
               requireNonNull(refused.kind()),
               field,

@@ -114,8 +114,11 @@ final class ProcedureScenarioTest extends ProcedureScenario {
     verifyUnbooked();
   }
 
-  @Test
-  void oneOfTenRivalsGetsTheSlot() {
+  /** After a decline, the rivals in the queue read snapshots. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20_000})
+  void oneOfTenRivalsGetsTheSlot(int textBytes) {
+    writeRecords(Map.of(LISTING, "{\"price\": 20, \"lender\": \"bob\"}" + " ".repeat(textBytes)));
     List<SimulatedClient> rivals = new ArrayList<>();
     for (int index = 0; index < 10; index++) {
       rivals.add(addCaller("ada"));
