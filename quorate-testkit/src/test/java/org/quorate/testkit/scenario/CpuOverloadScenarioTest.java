@@ -130,9 +130,9 @@ class CpuOverloadScenarioTest extends Scenario {
     vanishing.crash();
     cluster.setCpuSlowdowns(List.of(40.0));
 
+    // The rank is exempt, so these wait among the datagrams of admitted calls.
     Message.Builder query =
-        Message.newBuilder()
-            .setAdmissionRequest(AdmissionRequest.newBuilder().addPositions(0).setRank(100));
+        Message.newBuilder().setAdmissionRequest(AdmissionRequest.newBuilder().addPositions(0));
     Iterator<SimulatedClient> senders = Iterators.cycle(clients);
     for (int elapsedMillis = 0; elapsedMillis < SETTLE_BOUND.toMillis(); elapsedMillis++) {
       PeerContext sender = senders.next().getSession().getContext();
