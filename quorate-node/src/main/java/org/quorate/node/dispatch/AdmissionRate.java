@@ -2,6 +2,7 @@ package org.quorate.node.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Doubles;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
@@ -9,6 +10,7 @@ import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.SheddingRanks.RankClass;
 import org.quorate.protocol.runtime.LoadMonitor;
 import org.quorate.protocol.wire.AdmissionLimit;
+import org.quorate.protocol.wire.AdmissionRequest;
 
 /**
  * Decides up to which rank a node admits new calls. Rates count keys.
@@ -47,10 +49,13 @@ final class AdmissionRate {
   private static final long MAX_COUNTED_CLOSURE_MILLIS = 1_500;
 
   /** Any node can serve this rate, and sparse requests say nothing about its capacity. */
-  private static final double MIN_CAPACITY_PER_MILLI = 0.05;
+  private static final double MIN_CAPACITY_PER_MILLI = 0.025;
 
   /** With less of its capacity as the budget, a node counts as closed. */
   private static final double CLOSED_FRACTION = 0.1;
+
+  /** More queries of overdue calls for each new call are a standing queue. */
+  private static final double MAX_OVERDUE_FRACTION = 0.5;
 
   private static final double MIN_UTILIZATION = 0.02;
 
@@ -69,6 +74,8 @@ final class AdmissionRate {
   private final OfferedRate transactions = new OfferedRate();
   private final OfferedRate retries = new OfferedRate();
   private final OfferedRate reads = new OfferedRate();
+  private final OfferedRate readRetries = new OfferedRate();
+  private final OfferedRate overdueRetries = new OfferedRate();
   private final DemandBacklog transactionBacklog = new DemandBacklog();
 
   /** Counts the transactions too, because they outrank the reads. */
@@ -97,13 +104,19 @@ final class AdmissionRate {
   private long lastOnTargetMillis;
   private long lastLimitedMillis;
 
-  /** Counts {@code keyCount} keys of calls that have been rejected {@code retryCount} times. */
-  void addOffer(int rank, int keyCount, int retryCount) {
-    if (retryCount > 0) {
-      // Its narrower range of ranks gives it the chances of that many calls.
-      retries.addOffer(keyCount * Math.min(retryCount, 1 / admittedFraction));
+  /** Counts {@code keyCount} keys of calls. {@code query} is empty for a first round. */
+  void addOffer(int rank, int keyCount, AdmissionRequest query) {
+    boolean isRead = RankClass.findClass(rank) == RankClass.READ;
+    if (query.getRetryCount() == 0) {
+      (isRead ? reads : transactions).addOffer(keyCount);
+    } else if (isRead) {
+      readRetries.addOffer(keyCount);
     } else {
-      (RankClass.findClass(rank) == RankClass.READ ? reads : transactions).addOffer(keyCount);
+      // Its narrower range of ranks gives it the chances of that many calls.
+      retries.addOffer(keyCount * Math.min(query.getRetryCount(), 1 / admittedFraction));
+    }
+    if (query.getIsOverdue()) {
+      overdueRetries.addOffer(keyCount);
     }
   }
 
@@ -227,16 +240,20 @@ final class AdmissionRate {
 
   private AdmissionLimit computeLimit(
       long elapsedMillis, double budgetPerMilli, double excessFraction) {
-    transactions.endInterval(elapsedMillis);
-    retries.endInterval(elapsedMillis);
-    reads.endInterval(elapsedMillis);
+    for (OfferedRate offers :
+        ImmutableList.of(transactions, retries, reads, readRetries, overdueRetries)) {
+      offers.endInterval(elapsedMillis);
+    }
+    boolean hasStandingQueue =
+        overdueRetries.getKeysPerMilli()
+            > MAX_OVERDUE_FRACTION * (transactions.getKeysPerMilli() + reads.getKeysPerMilli());
     boolean isClosed = budgetPerMilli < CLOSED_FRACTION * capacityPerMilli;
     // The corrected capacity is too low for some seconds after a queue, which justifies no refusal.
     double highestPerMilli = Math.max(capacityPerMilli, estimateCapacityPerMilli());
     double loadRatio = transactions.getKeysPerMilli() / highestPerMilli;
-    transactionBacklog.addInterval(elapsedMillis, loadRatio, isClosed);
+    transactionBacklog.addInterval(elapsedMillis, loadRatio, isClosed, hasStandingQueue);
     loadRatio += reads.getKeysPerMilli() / highestPerMilli;
-    readBacklog.addInterval(elapsedMillis, loadRatio, isClosed);
+    readBacklog.addInterval(elapsedMillis, loadRatio, isClosed, hasStandingQueue);
 
     AdmissionLimit.Builder next =
         AdmissionLimit.newBuilder()
@@ -262,6 +279,9 @@ final class AdmissionRate {
     }
     admittedFraction = 1;
     return RankClass.READ.interpolateRank(
-        Math.min((keysPerMilli - offeredPerMilli) / reads.getKeysPerMilli(), 1));
+        Math.min(
+            (keysPerMilli - offeredPerMilli)
+                / (reads.getKeysPerMilli() + readRetries.getKeysPerMilli()),
+            1));
   }
 }

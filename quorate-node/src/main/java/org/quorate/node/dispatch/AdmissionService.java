@@ -98,9 +98,7 @@ public final class AdmissionService {
               replica == null ? shedder.findNodeLimit() : findQuorumLimit(replica.getOwners()));
     }
     shedder.addOffer(
-        request.getRank(),
-        keyCount * PageRequest.computeWeight(request.getPageLimit()),
-        request.getRetryCount());
+        request.getRank(), keyCount * PageRequest.computeWeight(request.getPageLimit()), request);
     limit = LoadShedder.selectStricter(limit, shedder.findSenderLimit(sender));
     AdmissionReply.Builder reply = AdmissionReply.newBuilder();
     if (limit != null) {

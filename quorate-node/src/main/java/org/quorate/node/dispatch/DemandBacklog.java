@@ -18,7 +18,7 @@ final class DemandBacklog {
   /** A batch of calls from one client is no sustained overload, which takes at least 300 ms. */
   private static final double MAX_EXCESS_RATIO = 8;
 
-  /** A closure is sustained after 3 s, whatever the load. */
+  /** A closure or a standing queue is sustained after 3 s, whatever the load. */
   private static final double CLOSED_EXCESS_RATIO = 0.8;
 
   /** A longer interval was a pause of this node. */
@@ -44,15 +44,17 @@ final class DemandBacklog {
    *
    * @param loadRatio the rate of first offers, divided by the capacity
    * @param isClosed whether the queueing delay leaves almost no budget
+   * @param hasStandingQueue whether many calls have waited for long
    */
-  void addInterval(long elapsedMillis, double loadRatio, boolean isClosed) {
+  void addInterval(
+      long elapsedMillis, double loadRatio, boolean isClosed, boolean hasStandingQueue) {
     millisSincePause =
         elapsedMillis > MAX_COUNTED_INTERVAL_MILLIS ? 0 : millisSincePause + elapsedMillis;
     double excessRatio =
         Math.min(
             loadRatio - TOLERATED_LOAD_RATIO,
             millisSincePause < PAUSE_RECOVERY_MILLIS ? CLOSED_EXCESS_RATIO : MAX_EXCESS_RATIO);
-    if (isClosed) {
+    if (isClosed || hasStandingQueue) {
       excessRatio = Math.max(excessRatio, CLOSED_EXCESS_RATIO);
     }
     long countedMillis =

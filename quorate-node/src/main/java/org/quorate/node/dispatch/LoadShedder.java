@@ -11,6 +11,7 @@ import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.DurationHistogram;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.AdmissionLimit;
+import org.quorate.protocol.wire.AdmissionRequest;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 
@@ -53,7 +54,8 @@ public final class LoadShedder {
     }
     int keyCount = countKeys(message);
     // An admitted call was counted when it asked.
-    addOffer(rank, rank == SheddingRanks.ADMITTED ? 0 : keyCount, /* retryCount= */ 0);
+    addOffer(
+        rank, rank == SheddingRanks.ADMITTED ? 0 : keyCount, AdmissionRequest.getDefaultInstance());
     AdmissionLimit limit = selectStricter(findNodeLimit(), findSenderLimit(sender));
     if (limit == null || rank <= limit.getMaxRank()) {
       nodeRate.addAdmission(rank, keyCount);
@@ -90,7 +92,7 @@ public final class LoadShedder {
   }
 
   /** See {@link AdmissionRate#addOffer}. */
-  void addOffer(int rank, int keyCount, int retryCount) {
+  void addOffer(int rank, int keyCount, AdmissionRequest query) {
     if (findNodeLimit() != null) {
       limitListener.run();
     }
@@ -101,8 +103,8 @@ public final class LoadShedder {
         /* totalBusyMillis= */ 0);
     int totalKeyCount = keyCount * environment.network().getRepresentedCount();
     if (totalKeyCount > 0) {
-      nodeRate.addOffer(rank, totalKeyCount, retryCount);
-      senderRate.addOffer(rank, totalKeyCount, retryCount);
+      nodeRate.addOffer(rank, totalKeyCount, query);
+      senderRate.addOffer(rank, totalKeyCount, query);
     }
   }
 

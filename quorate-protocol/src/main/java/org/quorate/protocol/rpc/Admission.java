@@ -30,6 +30,9 @@ public final class Admission {
    */
   private static final long MAX_WAIT_MILLIS = 5_000;
 
+  /** Owners count older calls as a standing queue, and an older read has a transaction's rank. */
+  private static final long OVERDUE_MILLIS = 2_500;
+
   /** A retry waits once to twice this long. So does a refusal, so that its caller backs off. */
   private static final long MIN_DELAY_MILLIS = 250;
 
@@ -270,6 +273,7 @@ public final class Admission {
                 .setRank(rank)
                 .setPageLimit(pageLimit)
                 .setRetryCount(retryCount)
+                .setIsOverdue(getAgeMillis() >= OVERDUE_MILLIS)
                 .build(),
             this::handleLimit);
     wait = query::close;
@@ -306,9 +310,11 @@ public final class Admission {
     }
     context.countEvent("calls_deferred");
     retryCount++;
+    double fraction = context.environment().random().nextDouble();
     rank =
-        RankClass.TRANSACTION.interpolateRank(
-            context.environment().random().nextDouble() / retryCount);
+        RankClass.findClass(firstRank) == RankClass.READ && ageMillis < OVERDUE_MILLIS
+            ? RankClass.READ.interpolateRank(fraction)
+            : RankClass.TRANSACTION.interpolateRank(fraction / retryCount);
     delayMillis += context.drawDelayMillis(ageMillis / 4 + 1);
     wait = context.schedule(Math.min(delayMillis, 2 * maxWaitMillis - ageMillis), this::checkLimit);
   }
