@@ -93,7 +93,13 @@ public final class RecentHistory {
     if (Keys.isReceiptKey(row.key)) {
       return;
     }
-    addWrite(row, next.getTimestamp());
+    if (!historiesByStorageKey.containsKey(row.storageKey)) {
+      // The write may have arrived long ago, as a lock that has just been removed.
+      KeyHistory history = getHistory(row);
+      history.latestTimestamp = Math.max(history.latestTimestamp, next.getTimestamp());
+    } else {
+      addWrite(row, next.getTimestamp());
+    }
     Record record = row.getRecord();
     addEntry(getHistory(row), record.getSerializedSize(), new Replacement(record));
     addUpdates(

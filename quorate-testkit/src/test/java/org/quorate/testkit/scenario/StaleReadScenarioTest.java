@@ -21,6 +21,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -123,6 +124,33 @@ class StaleReadScenarioTest extends MemberScenario {
     cluster.runFor(MAX_STALENESS.plusMillis(1));
 
     assertThat(readStaleRecords(reader, KEY)).containsEntry(KEY, createValue(2, "9"));
+    verifyRecord(2, "9");
+  }
+
+  @Test
+  void includesOldCommitThatOwnersApplyAfterTheirHistoryHasExpired() {
+    startCluster(3);
+    SimulatedClient reader = addClient();
+    SimulatedClient writer = addClient();
+    TransactionId id = writer.createTransactionId();
+    advanceNetworkTime(writer, Duration.ofMinutes(20).toMillis());
+    MessageRule outcomes =
+        dropMessages(
+            matchSenders(nodeA, nodeB, nodeC)
+                .and(matchRecipients(nodeA, nodeB, nodeC))
+                .and(Messages.HEARTBEAT.negate())
+                .or(matchMessage(Message::hasOutcomeAnnouncement)));
+    assertCommitted(startCommit(writer, id, createBlindPut("9")));
+    runSeconds(10);
+    // Any write evicts the expired entries.
+    assertCommitted(startCommit(TransactionRequest.newBuilder().put(OTHER_KEY, "1").build()));
+    awaitLocks(KEY, 1, nodeA, nodeB, nodeC);
+    outcomes.remove();
+    awaitLocks(KEY, 0, nodeA, nodeB, nodeC);
+
+    var snapshot = reader.startSnapshot(List.of(KEY), Duration.ofSeconds(9));
+
+    assertThat(snapshot.awaitResult().orElseThrow()).containsEntry(KEY, createValue(2, "9"));
     verifyRecord(2, "9");
   }
 
