@@ -123,7 +123,9 @@ public final class CarriedProposal implements MessageObserver {
     }
     LockRequest request = message.getLockRequest();
     for (LockRequest.Entry entry : request.getEntriesList()) {
+      // In those releases, a credit was a voted key.
       if (entry.getMode() == LockRequest.Mode.UPGRADE
+          && entry.getChange().hasReplace()
           && (writes.rowKeySet().size() < maxAttemptCount
               || writes.containsRow(request.getAttemptId()))) {
         writes.put(

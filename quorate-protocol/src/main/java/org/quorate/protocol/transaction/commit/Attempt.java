@@ -538,7 +538,8 @@ public final class Attempt implements RegisterCall.Listener {
               : requestedKeys;
       // If the learner is lost, a revival needs a survivor with the COMMIT, and an aborted receipt
       // would wait for a recovery.
-      announceOutcome(
+      OutcomeAnnouncements.sendOutcome(
+          this,
           outcome,
           isCommit ? Sets.union(keys, ImmutableSet.of(receiptKey)) : keys,
           findDecisionOrigin());
@@ -552,39 +553,6 @@ public final class Attempt implements RegisterCall.Listener {
         staged.findCommit() != null ? staged.getProofOrigin() : proof.findDecisionOrigin();
     ShardRoute route = context.routes().findRoute(context.routes().computePosition(receiptKey));
     return proven != null || route == null ? proven : route.getId().toOrigin();
-  }
-
-  /**
-   * Sends {@code outcome} to the owners of {@code keys}.
-   *
-   * @param origin the configuration that has decided, so that an owner on another branch ignores
-   *     the outcome (R7). Null for a release, which holds on every branch.
-   */
-  private void announceOutcome(
-      AttemptOutcome outcome, Set<ByteString> keys, @Nullable QuorumOrigin origin) {
-    Map<Peer, AttemptOutcome.Builder> outcomesByOwner = new LinkedHashMap<>();
-    for (ByteString key : keys) {
-      AttemptOutcome.Entry entry =
-          writes == null
-              ? AttemptOutcome.Entry.newBuilder().setKey(key).build()
-              : writes.createOutcomeEntry(key, outcome.getDecision());
-      // The decision owners owe the ID an outcome, even if they have shed it (promise 4).
-      for (Peer owner :
-          key.equals(receiptKey)
-              ? context.routes().findOwners(key)
-              : owners.findLockOwners(key, getRound())) {
-        outcomesByOwner
-            .computeIfAbsent(owner, unused -> requests.createAnnouncement(outcome, owner))
-            .addEntries(entry);
-      }
-    }
-    Message.Builder header = Message.newBuilder();
-    if (origin != null) {
-      header.setOutcomeOrigin(origin);
-    }
-    outcomesByOwner.forEach(
-        (owner, addressed) ->
-            context.send(owner, header.clone().setOutcomeAnnouncement(addressed)));
   }
 
   private AttemptOutcome createOutcome(Decision decision) {
@@ -626,7 +594,7 @@ public final class Attempt implements RegisterCall.Listener {
             .build();
     // An owner whose grant is still on its way asks the decision owners, who then settle the ID.
     if (failure.kind() != Kind.SHED || owners.hasVoter()) {
-      announceOutcome(outcome, requestedKeys, /* origin= */ null);
+      OutcomeAnnouncements.sendOutcome(this, outcome, requestedKeys, /* origin= */ null);
     }
     reportNextStep();
     return outcome;
