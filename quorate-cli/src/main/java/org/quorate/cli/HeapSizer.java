@@ -12,22 +12,28 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Sizes a node's heap by its load. A saturated node gets a large heap, because it would spend a
- * quarter of its time collecting (journal/message-cost.md). Afterwards it returns that memory: the
- * serial collector resizes only in a full collection, which a quiet node goes without for minutes.
+ * Sizes a node's heap by its load. A busy node gets a larger heap, because it would spend from 5%
+ * to a quarter of its time collecting (journal/batch-cost.md). Afterwards it returns that memory:
+ * the serial collector resizes only in a full collection, which a quiet node goes without for
+ * minutes.
  */
 final class HeapSizer {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
 
-  /** A process that uses more CPU time in one interval is busy, and would grow its heap again. */
-  private static final Duration MAX_QUIET_CPU_TIME = INTERVAL.dividedBy(3);
+  /** A process that uses more CPU time in one interval would grow its heap again after a trim. */
+  private static final Duration MAX_TRIMMED_CPU_TIME = INTERVAL.dividedBy(3);
 
   /** A heap of this size is not worth the pause of a full collection. */
   private static final long MIN_HEAP_BYTES = 48 << 20;
 
   private static final long MAX_BACKOFF_COUNT = 60;
-  private static final long SATURATED_HEAP_BYTES = 256 << 20;
-  private static final long MIN_SATURATED_BYTES_PER_SECOND = 32 << 20;
+  private static final long BUSY_HEAP_BYTES = 112 << 20;
+  private static final Duration MIN_BUSY_CPU_TIME = INTERVAL.dividedBy(12);
+  private static final long MIN_BUSY_BYTES_PER_SECOND = 4 << 20;
+
+  // Each change of size pauses the node, so a start or a lull causes none.
+  private static final long MIN_BUSY_INTERVAL_COUNT = 2;
+  private static final long MIN_QUIET_INTERVAL_COUNT = 12;
 
   // The launcher's limits on the free part of the old generation after a full collection.
   private static final long MIN_FREE_PERCENT = 30;
@@ -36,6 +42,7 @@ final class HeapSizer {
   private Duration previousCpuTime = Duration.ZERO;
   private long previousAllocatedBytes;
   private boolean isEnlarged;
+  private long mismatchCount;
   private long skippedCount;
   private long backoffCount;
 
@@ -54,14 +61,14 @@ final class HeapSizer {
   }
 
   /**
-   * Returns whether a process is saturated that has used {@code cpuTime} and {@code allocatedBytes}
-   * in one interval. The thresholds are lower once the heap {@code isEnlarged}, which saves time.
+   * Returns whether a process is busy that has used {@code cpuTime} and {@code allocatedBytes} in
+   * one interval. The thresholds are lower once the heap {@code isEnlarged}, which saves time.
    */
-  static boolean isSaturated(Duration cpuTime, long allocatedBytes, boolean isEnlarged) {
+  static boolean isBusy(Duration cpuTime, long allocatedBytes, boolean isEnlarged) {
     double load =
         Math.min(
-            (double) cpuTime.toMillis() / MAX_QUIET_CPU_TIME.toMillis(),
-            (double) allocatedBytes / (MIN_SATURATED_BYTES_PER_SECOND * INTERVAL.toSeconds()));
+            (double) cpuTime.toMillis() / MIN_BUSY_CPU_TIME.toMillis(),
+            (double) allocatedBytes / (MIN_BUSY_BYTES_PER_SECOND * INTERVAL.toSeconds()));
     return load > (isEnlarged ? 0.6 : 1);
   }
 
@@ -76,41 +83,44 @@ final class HeapSizer {
     Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     Duration usedCpuTime = cpuTime.minus(previousCpuTime);
     long allocatedBytes = countAllocatedBytes();
-    boolean isSaturated =
-        isSaturated(usedCpuTime, allocatedBytes - previousAllocatedBytes, isEnlarged);
-    if (isSaturated && !isEnlarged) {
-      enlargeHeap();
-    } else if (!isSaturated && isEnlarged) {
-      setFreePercent("MaxHeapFreeRatio", MAX_FREE_PERCENT);
-      System.gc();
+    boolean isBusy = isBusy(usedCpuTime, allocatedBytes - previousAllocatedBytes, isEnlarged);
+    mismatchCount = isBusy == isEnlarged ? 0 : mismatchCount + 1;
+    if (mismatchCount >= (isBusy ? MIN_BUSY_INTERVAL_COUNT : MIN_QUIET_INTERVAL_COUNT)) {
+      mismatchCount = 0;
+      isEnlarged = isBusy;
+      collectAndResize();
     } else {
-      trimHeap(/* isBusy= */ isSaturated || usedCpuTime.compareTo(MAX_QUIET_CPU_TIME) > 0);
+      trimHeap(usedCpuTime);
     }
-    isEnlarged = isSaturated;
     previousCpuTime = cpuTime;
     previousAllocatedBytes = allocatedBytes;
   }
 
-  /** The minimum holds for one collection only, or it would multiply any growth of live data. */
-  private static void enlargeHeap() {
+  private void collectAndResize() {
+    setFreePercent("MaxHeapFreeRatio", isEnlarged ? 100 : MAX_FREE_PERCENT);
+    System.gc();
+    if (!isEnlarged) {
+      return;
+    }
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    setFreePercent("MaxHeapFreeRatio", 100);
-    System.gc();
     long liveBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
-    setFreePercent(
-        "MinHeapFreeRatio",
-        computeFreePercent(liveBytes, Math.min(SATURATED_HEAP_BYTES, memoryBytes / 4)));
+    long freePercent = computeFreePercent(liveBytes, Math.min(BUSY_HEAP_BYTES, memoryBytes / 4));
+    // These limits hold for one collection only, or they would multiply any change of live data.
+    setFreePercent("MaxHeapFreeRatio", freePercent);
+    setFreePercent("MinHeapFreeRatio", freePercent);
     System.gc();
     setFreePercent("MinHeapFreeRatio", MIN_FREE_PERCENT);
+    setFreePercent("MaxHeapFreeRatio", 100);
   }
 
-  /** Collects unless the node {@code isBusy}, less and less often while the heap stays large. */
-  private void trimHeap(boolean isBusy) {
-    if (isBusy || Runtime.getRuntime().totalMemory() <= MIN_HEAP_BYTES) {
+  /** Shrinks a heap that is above its target, less and less often while it stays large. */
+  private void trimHeap(Duration usedCpuTime) {
+    if (usedCpuTime.compareTo(MAX_TRIMMED_CPU_TIME) > 0
+        || Runtime.getRuntime().totalMemory() <= (isEnlarged ? BUSY_HEAP_BYTES : MIN_HEAP_BYTES)) {
       backoffCount = 0;
     } else if (++skippedCount > backoffCount) {
-      System.gc();
+      collectAndResize();
       skippedCount = 0;
       backoffCount = Math.min(2 * backoffCount + 1, MAX_BACKOFF_COUNT);
     }

@@ -9,18 +9,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HeapSizerTest {
   @ParameterizedTest
   @CsvSource({
-    "2500, 300, false, true",
-    "5000, 50, false, false",
-    "500, 300, false, false",
-    "1300, 130, false, false",
-    "1300, 130, true, true",
-    "5000, 50, true, false"
+    "750, 45, false, true",
+    "5000, 5, false, false",
+    "100, 300, false, false",
+    "330, 16, false, false",
+    "330, 16, true, true",
+    "5000, 5, true, false"
   })
-  void saturationNeedsBothCpuTimeAndAllocation(
+  void busyProcessNeedsBothCpuTimeAndAllocation(
       long cpuMillis, long allocatedMebibytes, boolean isEnlarged, boolean expected) {
-    assertThat(
-            HeapSizer.isSaturated(
-                Duration.ofMillis(cpuMillis), allocatedMebibytes << 20, isEnlarged))
+    assertThat(HeapSizer.isBusy(Duration.ofMillis(cpuMillis), allocatedMebibytes << 20, isEnlarged))
         .isEqualTo(expected);
   }
 
