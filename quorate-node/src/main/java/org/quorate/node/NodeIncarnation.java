@@ -1,6 +1,7 @@
 package org.quorate.node;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Paths;
@@ -28,7 +29,6 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.transport.Authority;
 import org.quorate.transport.BootstrapAddresses;
-import org.quorate.transport.EventLoop;
 import org.quorate.transport.UdpEndpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +38,11 @@ final class NodeIncarnation {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeIncarnation.class);
   private static final long ADDRESS_POLL_MILLIS = 2_000;
   private static final Duration FINAL_SYNC_TIMEOUT = Duration.ofSeconds(2);
-  private static final long ROUND_TRIP_SAMPLE_MILLIS = 2_000;
+  private static final int BATCHES_PER_ROUND_TRIP = 16;
+  private static final Duration MAX_BATCHING_INTERVAL = Duration.ofMillis(16);
+  private static final long BATCHING_UPDATE_MILLIS = 2_000;
 
-  /** With fewer messages between two samples, few would share a batch. */
+  /** With fewer messages between two updates, few would share a batch. */
   private static final int MIN_BUSY_MESSAGE_COUNT = 100;
 
   private final NodeRuntime runtime;
@@ -53,7 +55,6 @@ final class NodeIncarnation {
   private final NodeStateMachine stateMachine;
   private final CloneGuard cloneGuard;
   private final FoundingPermitKeeper permitKeeper;
-  private final BatchingPolicy batchingPolicy = new BatchingPolicy();
   private volatile Peer peer;
   private boolean isStopped;
   private int recentMessageCount;
@@ -143,7 +144,6 @@ final class NodeIncarnation {
             stateMachine.getFoundingGate());
     runtime.getLoop().execute(this::pollAddresses);
     endpoint.start(this::dispatchMessage);
-    runtime.getLoop().execute(this::sampleRoundTrip);
     runtime.getLoop().execute(this::adaptBatching);
   }
 
@@ -245,22 +245,18 @@ final class NodeIncarnation {
     }
   }
 
-  private void sampleRoundTrip() {
+  /** Batches events only for a time that is negligible against the network's round trip. */
+  private void adaptBatching() {
     if (recentMessageCount >= MIN_BUSY_MESSAGE_COUNT) {
       stateMachine.sampleRoundTrip();
     }
     recentMessageCount = 0;
-    runtime.getLoop().schedule(ROUND_TRIP_SAMPLE_MILLIS, this::sampleRoundTrip);
-  }
-
-  private void adaptBatching() {
-    EventLoop loop = runtime.getLoop();
-    loop.setBatchingInterval(
-        batchingPolicy.updateInterval(
-            loop.getMonotonicMillis(),
-            BatchingPolicy.readCoreWaitMillis(),
-            stateMachine.getRoundTripMillis()));
-    loop.schedule(BatchingPolicy.UPDATE_MILLIS, this::adaptBatching);
+    Duration roundTrip = Duration.ofMillis(stateMachine.getRoundTripMillis());
+    runtime
+        .getLoop()
+        .setBatchingInterval(
+            Comparators.min(roundTrip.dividedBy(BATCHES_PER_ROUND_TRIP), MAX_BATCHING_INTERVAL));
+    runtime.getLoop().schedule(BATCHING_UPDATE_MILLIS, this::adaptBatching);
   }
 
   /** Throws once the node's own credential has ended, which stops the node for good. */

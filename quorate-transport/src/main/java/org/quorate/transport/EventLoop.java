@@ -196,10 +196,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     }
   }
 
-  /**
-   * Returns how long the loop has run tasks between its last two polls of the sockets, beyond the
-   * batching interval. A batch that ends before the next is due delays no datagram.
-   */
+  /** Returns how long the loop has run tasks between its last two polls of the sockets. */
   long getPollGapMillis() {
     return TimeUnit.NANOSECONDS.toMillis(pollGapNanos);
   }
@@ -262,12 +259,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
       long pollStartNanos = startNanos;
       pollSockets();
       startNanos = System.nanoTime();
-      long gapBusyNanos = busyNanos - busyNanosAtPoll;
+      pollGapNanos = busyNanos - busyNanosAtPoll;
       busyNanosAtPoll = busyNanos;
-      pollGapNanos = Math.max(0, gapBusyNanos - Math.max(0, nextBatchNanos - pollEndNanos));
       // A poll that has blocked found no datagram at its start.
       boolean hasBlocked = startNanos - pollStartNanos >= NANOS_PER_MILLI;
-      batchWaitNanos = hasBlocked ? 0 : pollStartNanos - pollEndNanos - gapBusyNanos;
+      batchWaitNanos = hasBlocked ? 0 : pollStartNanos - pollEndNanos - pollGapNanos;
       pollEndNanos = startNanos;
     }
     nextBatchNanos = isBatchDue ? startNanos + batchingNanos : nextBatchNanos;

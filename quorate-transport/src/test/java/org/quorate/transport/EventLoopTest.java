@@ -81,13 +81,6 @@ class EventLoopTest {
   }
 
   @Test
-  void pollGapCountsOnlyBusyTimeBeyondBatchingInterval() {
-    assertThat(measurePollGapMillis(/* intervalMillis= */ 1_000, /* busyMillis= */ 50)).isZero();
-    assertThat(measurePollGapMillis(/* intervalMillis= */ 10, /* busyMillis= */ 100))
-        .isGreaterThanOrEqualTo(90);
-  }
-
-  @Test
   void busyTimeCountsTasksButNoWaits() {
     long startMillis = loop.getMonotonicMillis();
     CompletableFuture<Long> busyMillis = new CompletableFuture<>();
@@ -131,21 +124,6 @@ class EventLoopTest {
   @Test
   void rejectsScheduleFromAnotherThread() {
     assertThatThrownBy(() -> loop.schedule(1, () -> {})).hasMessageContaining("loop-test");
-  }
-
-  private long measurePollGapMillis(long intervalMillis, long busyMillis) {
-    CompletableFuture<Long> gapMillis = new CompletableFuture<>();
-    Runnable batch =
-        () -> {
-          loop.schedule(1, () -> gapMillis.complete(loop.getPollGapMillis()));
-          Uninterruptibles.sleepUninterruptibly(busyMillis, TimeUnit.MILLISECONDS);
-        };
-    loop.execute(
-        () -> {
-          loop.setBatchingInterval(Duration.ofMillis(intervalMillis));
-          loop.schedule(1, batch);
-        });
-    return gapMillis.join();
   }
 
   private void rescheduleForever() {
