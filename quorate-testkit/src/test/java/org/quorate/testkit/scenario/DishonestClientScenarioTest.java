@@ -32,6 +32,7 @@ import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.transaction.DelegationCodec;
 import org.quorate.protocol.transaction.RequestFingerprint;
+import org.quorate.protocol.transaction.read.ReadBarrier;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.DelegationRequest;
@@ -412,6 +413,9 @@ final class DishonestClientScenarioTest extends DishonestScenario {
           .scheduleMillis(100L * index, () -> eve.sendMessage(createBarrier(BAN, barrierId)));
     }
     runSeconds(8);
+    // The write falls into a shared interval, in which a busy key would have a barrier.
+    long offsetMillis = eve.getTimestamp() / 1_000 % ReadBarrier.MAX_PERIOD_MILLIS;
+    cluster.runFor(Duration.ofMillis(ReadBarrier.MAX_PERIOD_MILLIS - offsetMillis + 300));
 
     writeRecords(Map.of(BAN, "yes"));
 
