@@ -82,12 +82,13 @@ record JsonField(String path, @Nullable Object value) {
   IllegalArgumentException createError(String problem) {
     String location = path.isEmpty() ? "" : " in " + abbreviateText(path);
     return new IllegalArgumentException(
-        CharMatcher.javaIsoControl()
-            .replaceFrom("invalid procedure" + location + ": " + abbreviateText(problem), '?'));
+        "invalid procedure" + location + ": " + abbreviateText(problem));
   }
 
+  /** Returns {@code text} as a part of a message of one short line. */
   static String abbreviateText(String text) {
-    return Ascii.truncate(text, MAX_MESSAGE_PART_LENGTH, "...");
+    return CharMatcher.javaIsoControl()
+        .replaceFrom(Ascii.truncate(text, MAX_MESSAGE_PART_LENGTH, "..."), '?');
   }
 
   private <T> T getValue(Class<T> type, String expected) {

@@ -28,6 +28,9 @@ import org.quorate.api.Limits;
 final class JsonValues {
   private static final int MAX_DEPTH = 32;
 
+  /** For all texts of one instance. An object of 8 bytes takes about 250 bytes of heap. */
+  private static final int MAX_VALUE_COUNT = 50_000;
+
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -35,14 +38,14 @@ final class JsonValues {
           .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
           .build();
 
-  private JsonValues() {}
+  private int valueCount;
 
   /**
    * Returns the one value in {@code json}, which may have a byte order mark.
    *
    * @throws IllegalArgumentException if it is malformed; the message has the line and the column
    */
-  static Object parseValue(byte[] json) {
+  Object parseValue(byte[] json) {
     String text = decodeText(json);
     try (JsonParser parser =
         FACTORY.createParser(text.startsWith("\uFEFF") ? text.substring(1) : text)) {
@@ -55,7 +58,10 @@ final class JsonValues {
         JsonLocation location = parser.currentLocation();
         throw new IllegalArgumentException(
             "invalid JSON at line %s, column %s: %s"
-                .formatted(location.getLineNr(), location.getColumnNr(), describeCause(exception)),
+                .formatted(
+                    location.getLineNr(),
+                    location.getColumnNr(),
+                    JsonField.abbreviateText(describeCause(exception))),
             exception);
       }
     } catch (IOException exception) {
@@ -80,7 +86,9 @@ final class JsonValues {
         : String.valueOf(exception.getMessage());
   }
 
-  private static Object readValue(JsonParser parser) throws IOException {
+  private Object readValue(JsonParser parser) throws IOException {
+    checkArgument(
+        ++valueCount <= MAX_VALUE_COUNT, "the records have over %s values", MAX_VALUE_COUNT);
     return switch (parser.currentToken()) {
       case START_OBJECT -> {
         Map<String, Object> fields = new LinkedHashMap<>();

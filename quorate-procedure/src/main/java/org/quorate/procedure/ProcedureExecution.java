@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.cel.common.values.NullValue;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -47,8 +48,11 @@ final class ProcedureExecution implements Procedure.Execution {
   /** Every key so far, with the field that has named it last. */
   private final Map<String, String> fieldsByKey = new LinkedHashMap<>();
 
-  /** The keys of the latest round, in the order of its reads. */
-  private final List<String> roundKeys = new ArrayList<>();
+  /** The reads of all started rounds. */
+  private final Map<Read, String> keysByRead = new LinkedHashMap<>();
+
+  /** Each step decodes them anew, because a delegate's quotas count only their bytes. */
+  private final Map<String, VersionedValue> recordsByKey = new HashMap<>();
 
   private int startedRoundCount;
 
@@ -73,9 +77,9 @@ final class ProcedureExecution implements Procedure.Execution {
     try {
       if (startedRoundCount == 0) {
         bindArguments();
-      } else {
-        bindRecords(records);
       }
+      recordsByKey.putAll(records);
+      bindRecords();
       String requirement = findFailedRequirement();
       if (requirement != null) {
         return new ProcedureStep.Decline(AbortedReceipts.createDecline(id, requirement));
@@ -83,6 +87,8 @@ final class ProcedureExecution implements Procedure.Execution {
       return startedRoundCount < procedure.rounds().size() ? startRound() : createCommit();
     } catch (FailedCallException failure) {
       return new ProcedureStep.Decline(failure.createRefusal(id, isForMember));
+    } finally {
+      keysByRead.keySet().forEach(read -> variables.removeValue(read.name()));
     }
   }
 
@@ -112,26 +118,27 @@ final class ProcedureExecution implements Procedure.Execution {
     }
   }
 
-  private void bindRecords(Map<String, VersionedValue> records) throws FailedCallException {
-    Iterator<String> keys = roundKeys.iterator();
-    for (Read read : procedure.rounds().get(startedRoundCount - 1)) {
-      byte[] bytes = requireNonNull(records.get(keys.next())).getBytes();
+  private void bindRecords() throws FailedCallException {
+    JsonValues json = new JsonValues();
+    for (Map.Entry<Read, String> entry : keysByRead.entrySet()) {
+      Read read = entry.getKey();
+      byte[] bytes = requireNonNull(recordsByKey.get(entry.getValue())).getBytes();
       try {
         variables.setValue(
-            read.name(), bytes == null ? NullValue.NULL_VALUE : decodeRecord(read, bytes));
+            read.name(), bytes == null ? NullValue.NULL_VALUE : decodeRecord(read, bytes, json));
       } catch (IllegalArgumentException exception) {
         throw FailedCallException.createForField(
             read.field(),
-            "the record does not have the format that \"as\" names",
+            "the record does not have the format that \"as\" names, or has too many values",
             String.valueOf(exception.getMessage()));
       }
     }
   }
 
-  private static Object decodeRecord(Read read, byte[] bytes) {
+  private static Object decodeRecord(Read read, byte[] bytes, JsonValues json) {
     return switch (read.format()) {
       case TEXT -> JsonValues.decodeText(bytes);
-      case JSON -> JsonValues.parseValue(bytes);
+      case JSON -> json.parseValue(bytes);
       case INTEGER -> {
         Long number = Longs.tryParse(JsonValues.decodeText(bytes));
         if (number == null) {
@@ -156,16 +163,18 @@ final class ProcedureExecution implements Procedure.Execution {
   }
 
   private ProcedureStep startRound() throws FailedCallException {
-    roundKeys.clear();
+    List<String> roundKeys = new ArrayList<>();
     for (Read read : procedure.rounds().get(startedRoundCount++)) {
-      roundKeys.add(evaluateKey(read.key(), read.field()));
+      String key = evaluateKey(read.key(), read.field());
+      roundKeys.add(key);
+      keysByRead.put(read, key);
     }
     Set<String> declaredKeys = new LinkedHashSet<>();
     Map<String, Write> knownWrites = new LinkedHashMap<>();
     if (startedRoundCount == procedure.rounds().size()) {
       declareWrites(declaredKeys, knownWrites);
     }
-    return new ProcedureStep.Read(List.copyOf(roundKeys), List.copyOf(declaredKeys), knownWrites);
+    return new ProcedureStep.Read(roundKeys, List.copyOf(declaredKeys), knownWrites);
   }
 
   /** Adds the keys that are written unless a requirement fails, and the writes known for them. */

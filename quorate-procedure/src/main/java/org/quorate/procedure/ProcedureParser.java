@@ -35,7 +35,7 @@ final class ProcedureParser {
    * @throws IllegalArgumentException if it is invalid; the message names the field
    */
   static CompiledProcedure parseProcedure(byte[] source) {
-    return new ProcedureParser().parseRoot(new JsonField("", JsonValues.parseValue(source)));
+    return new ProcedureParser().parseRoot(new JsonField("", new JsonValues().parseValue(source)));
   }
 
   private CompiledProcedure parseRoot(JsonField root) {

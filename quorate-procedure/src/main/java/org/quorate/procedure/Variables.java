@@ -22,6 +22,10 @@ final class Variables {
     valuesByName.put(name, value);
   }
 
+  void removeValue(String name) {
+    valuesByName.remove(name);
+  }
+
   /** Returns whether {@code expression} is absent, or has all its variables. */
   boolean canEvaluate(@Nullable Expression expression) {
     return expression == null || valuesByName.keySet().containsAll(expression.variables());

@@ -124,6 +124,15 @@ final class ProcedureExecutionTest {
   }
 
   @Test
+  void refusesRecordWithTooManyValues() {
+    records.put(
+        "item/drill",
+        "{\"price\": 20, \"lender\": \"bob\", \"a\": [" + "{},".repeat(50_000) + "1]}");
+
+    assertThat(getRefusal(runProcedure(BOOK, DRILL)).key()).isEqualTo("reads[0]");
+  }
+
+  @Test
   void administratorGetsTheCauseInFull() {
     records.put("item/drill", "{\"price\": \"secret\", \"lender\": \"bob\"}");
     caller = Principal.ADMINISTRATOR;

@@ -34,6 +34,7 @@ class ProcedureFuzzTest {
             ProcedureExecutionTest.BOOK,
             "{\"name\":\"p\",\"parameters\":{\"n\":{\"type\":\"integer\",\"min\":0,\"max\":9}}}",
             "{\"name\":\"p\",\"writes\":[{\"delete\":\"id\",\"when\":\"now % 2 == 0\"}]}",
+            "T\u007f",
             "{\"\\u001b[2J\":1}")
         .map(seed -> seed.getBytes(UTF_8));
   }

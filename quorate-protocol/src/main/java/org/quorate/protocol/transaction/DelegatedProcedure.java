@@ -27,6 +27,7 @@ import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.ProcedureCache.Definition;
 import org.quorate.protocol.transaction.commit.Attempt;
 import org.quorate.protocol.transaction.commit.FailedCondition;
+import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.DelegationReply;
@@ -42,6 +43,9 @@ import org.quorate.protocol.wire.DelegationRequest.Kind;
 public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction, Delegator {
   /** How long the locks wait for the COMMIT step. A later one starts another call. */
   private static final long MAX_EARLY_MILLIS = 1_000;
+
+  private static final String QUOTA_DETAIL =
+      "the values of the caller's recent calls exceed the delegate's memory for them";
 
   private final PeerContext context;
   private final Coordinator coordinator;
@@ -178,16 +182,22 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
 
   /** Ends the call in a later task, unless it has submitted its writes by then. */
   private void failCall(String detail) {
-    failureTimer.cancel();
+    failCall(new TransactionResult.Refused(step.getMemberId(), RefusalReason.UNAVAILABLE, detail));
+  }
+
+  private void failCall(TransactionResult refusal) {
+    if (failure != null) {
+      return;
+    }
+    failure = refusal;
     failureTimer =
         context.schedule(
             0,
             () -> {
               if (!requireNonNull(execution).isSubmitted) {
-                failure =
-                    new TransactionResult.Refused(
-                        step.getMemberId(), RefusalReason.UNAVAILABLE, detail);
                 releaseLocks(/* isDeclined= */ false);
+              } else {
+                failure = null;
               }
             });
   }
@@ -215,11 +225,13 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
       return values.admitSubmittedValue(key, byteCount);
     }
     boolean isAdmitted = values.admitReadValue(key, byteCount);
-    if (!isAdmitted) {
+    if (values.sumBytes() > Limits.MAX_TRANSACTION_BYTES) {
+      String detail = "the reads exceed " + Limits.MAX_TRANSACTION_BYTES + " bytes";
       failCall(
-          "the procedure's reads exceed "
-              + Limits.MAX_TRANSACTION_BYTES
-              + " bytes, or the delegate's memory for this caller");
+          new FailedCondition(RefusalKind.FAILED_EXPRESSION, "reads", detail)
+              .createRefusal(step.getMemberId()));
+    } else if (!isAdmitted) {
+      failCall(QUOTA_DETAIL);
     }
     return isAdmitted;
   }
@@ -317,6 +329,9 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
         transaction.declareWrites(read.declaredKeys());
         Credits.findAmounts(read.knownWrites()).forEach(transaction::declareCredit);
         transaction.read(read.keys(), this::evaluateStep, () -> {});
+      } else if (next instanceof ProcedureStep.Commit commit
+          && !values.admitWrittenBytes(RequestPlanner.countWrittenBytes(commit.request()))) {
+        failCall(QUOTA_DETAIL);
       } else {
         lastStep = next;
         confirmDefinition();

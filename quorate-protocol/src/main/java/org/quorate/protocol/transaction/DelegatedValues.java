@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,6 +30,11 @@ final class DelegatedValues {
     }
     bytesByKey.merge(key, byteCount, Math::max);
     return true;
+  }
+
+  /** Returns whether the call may keep its values and a request that writes {@code byteCount}. */
+  boolean admitWrittenBytes(long byteCount) {
+    return listener.admitValueBytes(Ints.saturatedCast(sumBytes() + byteCount));
   }
 
   long sumBytes() {

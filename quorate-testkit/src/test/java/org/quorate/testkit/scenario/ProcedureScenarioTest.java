@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -313,6 +315,23 @@ final class ProcedureScenarioTest extends ProcedureScenario {
     assertCommitted(startCall(operator, call));
     assertThat(getRefusal(startCall(operator, new ProcedureCall("broken", Map.of()))).detail())
         .contains("is invalid");
+  }
+
+  @Test
+  void largeWritesCountAgainstTheMembersQuota() {
+    publishProcedure(
+        """
+        {"name": "book", "parameters": {"text": {"type": "string", "max_length": 8000}},
+         "writes": [{"put": "id", "value": "%s"}]}
+        """
+            .formatted(String.join(" + ", Collections.nCopies(25, "text"))));
+    dropMessages(matchStep(Kind.OPEN).and(sent -> !sent.recipient().equals(nodeA.getHost())));
+    ProcedureCall large = new ProcedureCall("book", Map.of("text", "x".repeat(8_000)));
+    List<TransactionId> ids = Stream.generate(ada::createTransactionId).limit(12).toList();
+
+    List<Call> calls = ids.stream().map(id -> startCall(ada, id, large)).toList();
+
+    assertCommitsAndRefusals(calls, 8, RefusalReason.UNAVAILABLE);
   }
 
   @Test
