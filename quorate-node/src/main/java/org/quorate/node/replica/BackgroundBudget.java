@@ -58,7 +58,6 @@ public final class BackgroundBudget {
   private Timer timer = Timer.NONE;
   private boolean isRunning;
   private long submittedCount;
-  private long dueMillis;
   private long pauseEndMillis = Long.MIN_VALUE / 2;
 
   /** Creates a budget with no work. */
@@ -94,7 +93,9 @@ public final class BackgroundBudget {
         priority == BLOCKING
             ? Long.MIN_VALUE
             : scheduler.getMonotonicMillis() + priority * PRIORITY_STEP_MILLIS;
-
+    if (tasks.isEmpty() && !isRunning) {
+      pauseEndMillis = Math.max(pauseEndMillis, scheduler.getMonotonicMillis());
+    }
     tasks.add(new Task(priority, deadlineMillis, submittedCount++, preloader, work));
     scheduleNextTask();
   }
@@ -105,7 +106,6 @@ public final class BackgroundBudget {
     if (next != null && !isRunning) {
       long delayMillis =
           next.priority() == BLOCKING ? 0 : pauseEndMillis - scheduler.getMonotonicMillis();
-      dueMillis = scheduler.getMonotonicMillis() + Math.max(0, delayMillis);
       timer = scheduler.schedule(Math.max(0, delayMillis), this::runNextTask);
     }
   }
@@ -125,8 +125,8 @@ public final class BackgroundBudget {
         isRepair(task.priority())
             ? Math.max(load.scaleBudget(REPAIR_SHARE_PERCENT), MIN_REPAIR_SHARE_PERCENT)
             : load.scaleBudget(SHARE_PERCENT);
-    // A late timer is made up for, or its delay would limit a series of short tasks.
-    long creditMillis = Longs.constrainToRange(startMillis - dueMillis, 0, MAX_CREDIT_MILLIS);
+    // The following tasks make up for a late timer, or each batch of timers would run only two.
+    long creditMillis = Longs.constrainToRange(startMillis - pauseEndMillis, 0, MAX_CREDIT_MILLIS);
     pauseEndMillis =
         endMillis
             - creditMillis

@@ -23,6 +23,7 @@ class BackgroundBudgetTest implements Scheduler {
   private final NavigableMap<Long, Runnable> timers = new TreeMap<>();
   private final List<String> starts = new ArrayList<>();
   private long nowMillis;
+  private long batchMillis = 1;
 
   @Test
   void runsUrgentPagesFirstAndPausesLongerAfterOptionalOnes() {
@@ -68,6 +69,18 @@ class BackgroundBudgetTest implements Scheduler {
     nowMillis = 100;
   }
 
+  /** A busy node runs its delayed timers only every 16 ms. */
+  @Test
+  void getsItsShareFromShortTasksAndBatchedTimers() {
+    batchMillis = 16;
+    for (int index = 0; index < 800; index++) {
+      budget.submitTask(BackgroundBudget.REPAIR, () -> nowMillis++);
+    }
+    runTimers();
+
+    assertThat(nowMillis).isBetween(1_580L, 1_620L);
+  }
+
   @Test
   void oldMaintenancePagePrecedesNewRepairPage() {
     submitPage("maintenance", BackgroundBudget.MAINTENANCE);
@@ -75,7 +88,7 @@ class BackgroundBudgetTest implements Scheduler {
     submitPage("repair", BackgroundBudget.REPAIR);
     runTimers();
 
-    assertThat(starts).containsExactly("maintenance 25000", "repair 25040");
+    assertThat(starts).containsExactly("maintenance 25000", "repair 25020");
   }
 
   @Override
@@ -90,7 +103,10 @@ class BackgroundBudgetTest implements Scheduler {
 
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
-    long dueMillis = nowMillis + delayMillis;
+    long dueMillis =
+        delayMillis == 0
+            ? nowMillis
+            : (nowMillis + delayMillis + batchMillis - 1) / batchMillis * batchMillis;
     timers.put(dueMillis, task);
     return () -> timers.remove(dueMillis, task);
   }
