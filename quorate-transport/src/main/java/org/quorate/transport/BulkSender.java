@@ -343,8 +343,10 @@ final class BulkSender {
   private @Nullable Transfer selectTransfer() {
     Transfer shortest = null;
     for (Transfer transfer : transfers) {
+      // The pages of a copy have similar sizes, and the largest would wait for all later ones.
+      int weight = shortest != null && shortest.isBackground && transfer.isBackground ? 4 : 1;
       if (!transfer.unsent.isEmpty()
-          && (shortest == null || transfer.remainingCount < shortest.remainingCount)) {
+          && (shortest == null || weight * transfer.remainingCount < shortest.remainingCount)) {
         shortest = transfer;
       }
     }

@@ -184,6 +184,23 @@ class BulkTransferTest {
   }
 
   @Test
+  void pagesOfSimilarSizesArriveInOrder() {
+    List<Integer> byteCounts = List.of(250_000, 240_000, 200_000, 5_000);
+    for (int index = 0; index < byteCounts.size(); index++) {
+      sender.sendMessage(
+          receiver,
+          createMessage(index + 1, byteCounts.get(index)).toBuilder()
+              .setRangeReply(RangeReply.getDefaultInstance())
+              .build());
+    }
+    network.runFor(10_000);
+
+    assertThat(receiver.getMessages())
+        .extracting(Message::getRequestId)
+        .containsExactly(4L, 1L, 2L, 3L);
+  }
+
+  @Test
   void shorterMessagesOvertakeLargeOne() {
     sender.sendMessage(receiver, createMessage(3, MEBIBYTE));
     network.runFor(10);
