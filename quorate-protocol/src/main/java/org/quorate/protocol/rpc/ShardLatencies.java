@@ -51,6 +51,11 @@ public final class ShardLatencies {
         : Collections.min(millisByOwner.entrySet(), Map.Entry.comparingByValue()).getKey();
   }
 
+  /** Returns the measured round trip to {@code node}, or 0. */
+  public long getRoundTripMillis(Peer node) {
+    return millisByOwner.getOrDefault(node, 0L);
+  }
+
   /** Forgets the round trip of {@code node}, which has stopped answering. */
   public void removeNode(Peer node) {
     millisByOwner.remove(node);
