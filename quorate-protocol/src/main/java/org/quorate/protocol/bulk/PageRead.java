@@ -116,6 +116,11 @@ final class PageRead {
     queriesByAttempt.values().forEach(OutcomeQuery::close);
   }
 
+  /** Returns after how long without an owner's reply the read also asks another one. */
+  long computeHedgeDelayMillis() {
+    return Math.max(4 * context.getSlowRoundTripMillis(), MIN_HEDGE_DELAY_MILLIS);
+  }
+
   private void askNextOwner() {
     Peer owner = Iterables.find(pin.getOwners(), peer -> !askedOwners.contains(peer), null);
     if (owner == null) {
@@ -130,7 +135,7 @@ final class PageRead {
     sendRequest(owner, request.build());
     timers.add(
         context.schedule(
-            Math.max(4 * context.getSlowRoundTripMillis(), MIN_HEDGE_DELAY_MILLIS),
+            computeHedgeDelayMillis(),
             () -> {
               if (!answeredOwners.contains(owner)) {
                 pin.demoteOwner(owner);

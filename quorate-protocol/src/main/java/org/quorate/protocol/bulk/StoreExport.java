@@ -3,7 +3,9 @@ package org.quorate.protocol.bulk;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,7 +47,7 @@ import org.quorate.protocol.wire.RouteRequest;
 public final class StoreExport {
   /** Receives the pages, and then exactly one of the other calls. */
   public interface Listener {
-    /** Passes a page. At most 8 pages are outstanding whose {@code onConsumed} has not run. */
+    /** Passes a page. At most 128 pages are outstanding whose {@code onConsumed} has not run. */
     void handlePage(Map<String, VersionedValue> records, Runnable onConsumed);
 
     /**
@@ -74,7 +76,6 @@ public final class StoreExport {
     }
   }
 
-  private static final int MAX_PAGE_COUNT = 8;
   private static final long RENEWAL_INTERVAL_MILLIS = RangePin.LEASE_MILLIS / 6;
   private static final long MAX_LEAD_MILLIS = 4_000;
 
@@ -93,12 +94,17 @@ public final class StoreExport {
   private final Set<Long> unsettledRanges = new TreeSet<>();
 
   private final Deque<Slice> slices = new ArrayDeque<>();
+
+  /** Has each pin once for each of its unfinished slices. */
+  private final Multiset<RangePin> unreadPins = LinkedHashMultiset.create();
+
   private final Set<PageRead> reads = new LinkedHashSet<>();
 
   /** The round of each step that has started for the current timestamp, the pins first. */
   private final List<PinRound> rounds = new ArrayList<>();
 
   private Set<String> restoreIds = ImmutableSet.of();
+  private PageWindow window = new PageWindow(/* shardCount= */ 1);
   private int activeSliceCount;
   private Timer pinDeadline = Timer.NONE;
   private Timer timer = Timer.NONE;
@@ -253,25 +259,28 @@ public final class StoreExport {
 
   private void startScan() {
     List<RangePin> pins = rounds.get(0).getPins();
-    int sliceCount = Integer.highestOneBit(Math.max(2 * MAX_PAGE_COUNT / pins.size(), 1));
+    int sliceCount =
+        Integer.highestOneBit(Math.max(2 * PageWindow.MIN_PAGE_COUNT / pins.size(), 1));
     for (int index = 0; index < sliceCount; index++) {
       for (RangePin pin : pins) {
         long start = Shards.getStart(pin.getRequest().getRange());
         long size = (Shards.getEnd(pin.getRequest().getRange()) - start) / sliceCount;
         slices.add(new Slice(pin, start + index * size, start + (index + 1) * size));
+        unreadPins.add(pin);
       }
     }
+    window = new PageWindow(pins.size());
     renewPins();
     startSlices();
   }
 
   private void renewPins() {
-    rounds.get(0).getPins().forEach(pin -> pin.sendLease(RangePin.LEASE_MILLIS));
+    unreadPins.elementSet().forEach(pin -> pin.sendLease(RangePin.LEASE_MILLIS));
     timer = context.schedule(RENEWAL_INTERVAL_MILLIS, this::renewPins);
   }
 
   private void startSlices() {
-    while (activeSliceCount < MAX_PAGE_COUNT && !slices.isEmpty()) {
+    while (activeSliceCount < window.getPageCount() && !slices.isEmpty()) {
       activeSliceCount++;
       new SliceReader(slices.remove()).start();
     }
@@ -341,6 +350,7 @@ public final class StoreExport {
   private final class SliceReader implements PageRead.Listener {
     private final Slice slice;
     private final PageRead read;
+    private final long startMillis = context.environment().getMonotonicMillis();
 
     SliceReader(Slice slice) {
       this.slice = slice;
@@ -359,6 +369,14 @@ public final class StoreExport {
       if (failIfReplaced(ImmutableList.of(slice.pin()))) {
         return;
       }
+      long byteCount = 0;
+      for (Record record : records) {
+        byteCount += record.getSerializedSize();
+      }
+      window.recordPage(
+          byteCount,
+          context.environment().getMonotonicMillis() - startMillis
+              > read.computeHedgeDelayMillis());
       Map<String, VersionedValue> page =
           ExportFilter.selectRecords(records, options, context.routes().getLayout());
       session.getCoordinator().getWatches().observeRecords(page);
@@ -434,6 +452,8 @@ public final class StoreExport {
       activeSliceCount--;
       if (position < slice.end()) {
         slices.addFirst(new Slice(slice.pin(), position, slice.end()));
+      } else if (unreadPins.remove(slice.pin(), 1) == 1) {
+        slice.pin().sendLease(0);
       }
       startSlices();
     }

@@ -16,6 +16,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.wire.PinRequest;
 import org.quorate.testkit.simulation.SimulatedClient.ExportResult;
 
 class ExportTest {
@@ -95,6 +96,29 @@ class ExportTest {
     cluster.getNodes().subList(0, 4).forEach(SimulatedNode::restart);
 
     assertThat(export.awaitResult().problem()).contains("a majority of its owners has restarted");
+  }
+
+  @Test
+  void releasesPinOfEachShardOnceItIsRead() {
+    cluster.addNodes(30);
+    cluster.runFor(Duration.ofSeconds(30));
+    cluster.waitUntilSettled();
+    List<PinRequest> releases = new ArrayList<>();
+    cluster.dropMessages(
+        envelope -> {
+          PinRequest request = envelope.message().getPinRequest();
+          if (request.getStep() == PinRequest.Step.RENEW && request.getLeaseMillis() == 0) {
+            releases.add(request);
+          }
+          return false;
+        });
+    PendingResult<ExportResult> export = exporter.startExport(KEYS, () -> 30_000);
+
+    cluster.runFor(Duration.ofSeconds(45));
+
+    assertThat(export.isDone()).isFalse();
+    assertThat(releases).isNotEmpty();
+    assertThat(export.awaitResult().problem()).isNull();
   }
 
   @Test
