@@ -427,7 +427,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   private boolean isWatermarkDue() {
     return context.getMonotonicMillis() >= nextWatermarkMillis
         && (isLockWatermarkBehind(extendHistory(retention.measureElapsed(replica)))
-            || sweep.hasRowsToDelete());
+            || sweep.isHandoffDue());
   }
 
   private ClockHistory extendHistory(ClockInterval elapsed) {
