@@ -47,6 +47,7 @@ Each file records one design decision: the problem, every option with its number
 - [Failure detection, choice of owners, and the number of shards](owners.md)
 - [Fault tolerance under `leave` and disk limits](fault-tolerance.md)
 - [Zones and volunteers](zones.md)
+- [Even load, and the size of large networks](even-load.md)
 - [The status and stale routes in large networks](large-networks.md)
 - [Several cores](several-cores.md)
 - [Handoff and restart](handoff.md)

@@ -9,4 +9,6 @@
 **Attempts.** Exempting the original owners gave four sleeping laptops a majority, and was dropped. Their outages of 1 to 4 minutes overlap those of this test, 45 and 90 s,
 so a limit on the outage would give the same laptops a majority after a shorter sleep. The shard has 7 active owners throughout the second case; only its move back waits.
 
+Since owners stay while they are among the 16 closest, the fourth substitute remains an owner, and the shard does not move back at all.
+
 **Test.** `LongOutageScenarioTest#movesShardsBackInOlderNetwork` is expected to fail. It covers the second case with any seed, because it replaces four owners of one shard before they return.

@@ -19,6 +19,11 @@ public final class Shards {
   /** The longest prefix. */
   public static final int MAX_DEPTH = 32;
 
+  /**
+   * The number of nodes splits shards down to this depth. Only data and load split them further.
+   */
+  public static final int MAX_GROWTH_DEPTH = 10;
+
   /** The number of owners of a shard in a network that is large enough. */
   public static final int OWNER_COUNT = 7;
 

@@ -124,6 +124,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   }
 
   @Override
+  public long measureReferenceTaskNanos() {
+    return ReferenceTask.measureNanos();
+  }
+
+  @Override
   public Timer schedule(long delayMillis, Runnable task) {
     checkInLoop();
     return timers.add(getMonotonicMillis(), delayMillis, task);

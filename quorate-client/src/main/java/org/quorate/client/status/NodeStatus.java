@@ -36,6 +36,11 @@ public record NodeStatus(Peer peer, @Nullable StatusReply reply, @Nullable Strin
     return reply != null && reply.getNode().getEligible();
   }
 
+  /** Returns whether the node leaves its shards to peers with much faster processors. */
+  boolean isIneligibleForSpeed() {
+    return reply != null && reply.getIneligibleForSpeed();
+  }
+
   /** Returns whether the node is eligible, or waits for the end of its eligibility delay. */
   public boolean isOrBecomesEligible() {
     return isEligible() || (reply != null && reply.getEligibilityWaitMillis() > 0);

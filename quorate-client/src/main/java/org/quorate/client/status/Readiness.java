@@ -15,7 +15,7 @@ public final class Readiness {
   public static Optional<String> findProblem(NetworkStatus status, List<Peer> expectedNodes) {
     Set<InetSocketAddress> eligibleAddresses =
         status.nodes().stream()
-            .filter(NodeStatus::isEligible)
+            .filter(node -> node.isEligible() || node.isIneligibleForSpeed())
             .map(node -> node.peer().address())
             .collect(Collectors.toSet());
     long missingCount =

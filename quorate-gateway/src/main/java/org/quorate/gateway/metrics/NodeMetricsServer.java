@@ -52,7 +52,7 @@ public final class NodeMetricsServer {
                     phase == RolePhase.ROLE_JOINING
                         || phase == RolePhase.ROLE_SUSPENDED
                         || phase == RolePhase.ROLE_ELECTING);
-    if (status.getNode().getEligible() && !isJoining) {
+    if ((status.getNode().getEligible() || status.getIneligibleForSpeed()) && !isJoining) {
       return Optional.empty();
     }
     String problem =

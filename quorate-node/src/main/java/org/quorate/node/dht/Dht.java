@@ -53,6 +53,7 @@ public final class Dht implements PeerDirectory {
   private static final int PEER_SEARCH_SIZE = 8;
   private static final long TICK_MILLIS = 1_000;
   private static final long ANNOUNCEMENT_DELAY_MILLIS = 2_000;
+  private static final long REMOTE_ROUTE_TIMEOUT_MILLIS = 1_000;
   private static final long HORIZON_REFRESH_DELAY_MILLIS = 2_000;
 
   /**
@@ -86,11 +87,12 @@ public final class Dht implements PeerDirectory {
   private final RouteService routeService;
   private final OwnerSweep ownerSweep;
   private final Uptime uptime;
+  private final ProcessorSpeed speed;
   private final NetworkSizeEstimator sizeEstimator;
   private final CoalescedTask capacityAnnouncement;
   private final CoalescedTask horizonRefresh;
   private final CoalescedTask routeRefresh;
-  private float spareFraction;
+  private Load load = new Load(/* ownedFraction= */ 0, /* spareFraction= */ 0, /* isBusy= */ false);
   private long machineId;
   private BiConsumer<Peer, Boolean> addressListener = (peer, hasLapsed) -> {};
   private LongSupplier revocationDigest = () -> 0;
@@ -125,6 +127,7 @@ public final class Dht implements PeerDirectory {
     this.clock = clock;
     table = new RoutingTable(environment, this.self.position());
     uptime = new Uptime(environment.scheduler(), genesis.getEligibilityMillis());
+    speed = new ProcessorSpeed(environment.scheduler());
     queries = new PeerQueries(environment, table, this::getState, this::observeResponse);
     sizeEstimator = new NetworkSizeEstimator(environment, table, queries, this::isSelfEligible);
     probes = new ProbeService(environment, table);
@@ -229,7 +232,7 @@ public final class Dht implements PeerDirectory {
 
   /** Returns the conditions that an operator should know about, each a full sentence. */
   public List<String> getWarnings() {
-    return Stream.of(bootstrap.getWarning(), reachability.getWarning())
+    return Stream.of(bootstrap.getWarning(), reachability.getWarning(), speed.getWarning())
         .filter(Objects::nonNull)
         .collect(ImmutableList.toImmutableList());
   }
@@ -298,6 +301,7 @@ public final class Dht implements PeerDirectory {
   public void describeNodes(StatusReply.Builder status) {
     status
         .setEligibilityWaitMillis(getSelf().getEligible() ? 0 : uptime.getRemainingDelayMillis())
+        .setIneligibleForSpeed(eligibility.isIneligibleForSpeed())
         .addAllUnreachableNodes(listUnreachableNodes());
     long position = reachability.getSelf().computePosition();
     for (Entry entry : table.findClosest(position, LOOKUP_SIZE, other -> !other.isEligible())) {
@@ -320,7 +324,10 @@ public final class Dht implements PeerDirectory {
   public PeerInfo getSelf() {
     return eligibility.getState().getInfo().toBuilder()
         .setUptimeSeconds((int) (uptime.getMillis() / 1_000))
-        .setSpareFraction(spareFraction)
+        .setOwnedFraction(load.ownedFraction())
+        .setSpareFraction(load.spareFraction())
+        .setBusy(load.isBusy())
+        .setReferenceTaskNanos(speed.getTaskNanos())
         .setMachineId(machineId)
         .build();
   }
@@ -342,9 +349,14 @@ public final class Dht implements PeerDirectory {
   }
 
   @Override
-  public void setSpareFraction(float fraction) {
-    capacityAnnouncement.scheduleIf(fraction != spareFraction);
-    spareFraction = fraction;
+  public void setLoad(Load value) {
+    capacityAnnouncement.scheduleIf(value.spareFraction() != load.spareFraction());
+    load = value;
+  }
+
+  @Override
+  public boolean isSelfSlow() {
+    return speed.isSlow();
   }
 
   @Override
@@ -440,32 +452,34 @@ public final class Dht implements PeerDirectory {
     routeWarmer.recordDemand();
   }
 
-  /**
-   * Like {@link #resolveRoute}, for a delegate. In a large network a lookup takes several round
-   * trips, so it also requests a missing route from the nodes that hold the map for clients.
-   */
+  /** Like {@link #resolveRoute}, for a member that waits. The lookup starts without a delay. */
   public void resolveDelegatedRoute(long position, long knownEpoch, Runnable callback) {
-    boolean[] hasResult = {false};
-    Runnable onFirstResult =
-        () -> {
-          if (!hasResult[0]) {
-            hasResult[0] = true;
-            callback.run();
-          }
-        };
-    resolveRoute(position, knownEpoch, onFirstResult);
-    if (knownEpoch == 0 && !routeWarmer.isNetworkSmall()) {
-      remoteMaps.requestRoute(position, onFirstResult);
-    }
+    resolveRoute(position, knownEpoch, /* lookupDelayMillis= */ 0, callback);
   }
 
   @Override
   public void resolveRoute(long position, long knownEpoch, Runnable callback) {
+    resolveRoute(position, knownEpoch, REMOTE_ROUTE_TIMEOUT_MILLIS, callback);
+  }
+
+  /**
+   * In a large network a lookup takes many queries and several round trips, so a missing route is
+   * first requested from the nodes that hold the map for clients.
+   */
+  private void resolveRoute(
+      long position, long knownEpoch, long lookupDelayMillis, Runnable callback) {
     if (routes.hasNewerRoute(position, knownEpoch)
         && routes.getAgeMillis(position) <= SharedRouteLookups.REFRESH_AGE_MILLIS) {
       environment.scheduler().schedule(0, callback);
-    } else {
+    } else if (routes.hasNewerRoute(position, 0) || routeWarmer.isNetworkSmall()) {
       routeLookups.lookUpRoute(position, knownEpoch, callback);
+    } else {
+      routeWarmer.recordMiss();
+      remoteMaps.requestRoute(
+          position,
+          lookupDelayMillis,
+          onResult -> routeLookups.lookUpRoute(position, knownEpoch, onResult),
+          callback);
     }
   }
 
@@ -684,6 +698,8 @@ public final class Dht implements PeerDirectory {
     if (uptime.isInBackoff() && isNeededForGrowth()) {
       uptime.skipBackoff();
     }
+    speed.handleTick(this::getSelf, table.getEntries());
+    eligibility.setSlow(speed.isSlow());
     eligibility.setUptimeElapsed(uptime.isSufficient());
     sizeEstimator.handleTick();
     if (!clock.isSynchronized()) {

@@ -8,7 +8,7 @@ import org.quorate.protocol.wire.Placement;
 
 /**
  * The state that this node announces. It may own shards if it is reachable, has been up long enough
- * and is not draining.
+ * and is neither draining nor slow.
  */
 final class Eligibility {
   private final Reachability reachability;
@@ -17,6 +17,8 @@ final class Eligibility {
   private boolean uptimeElapsed;
   private boolean startedAlone;
   private boolean draining;
+  private boolean slow;
+  private boolean ready;
 
   Eligibility(Reachability reachability, long incarnation, Runnable changeListener) {
     this.reachability = reachability;
@@ -53,6 +55,18 @@ final class Eligibility {
     }
   }
 
+  /** Returns whether only this node's speed keeps it from being eligible. */
+  boolean isIneligibleForSpeed() {
+    return ready && slow;
+  }
+
+  void setSlow(boolean value) {
+    if (slow != value) {
+      slow = value;
+      updateState();
+    }
+  }
+
   /** Makes a node with no peer to probe it eligible, until peers join and fail to reach it. */
   void markAlone() {
     startedAlone = true;
@@ -61,7 +75,8 @@ final class Eligibility {
 
   void updateState() {
     boolean reachable = reachability.isReached() || (startedAlone && !reachability.isUnreachable());
-    boolean eligible = reachable && (uptimeElapsed || startedAlone) && !draining;
+    ready = reachable && (uptimeElapsed || startedAlone) && !draining;
+    boolean eligible = ready && !slow;
     ByteString self = reachability.getSelf().encode();
     boolean hasChanged =
         reachable != state.getReachable()

@@ -14,6 +14,9 @@ public interface PeerDirectory extends RouteResolver {
   /** How far from a shard's point an owner may be, if the closer peers own their share already. */
   int CANDIDATE_COUNT = 48;
 
+  /** The fields of {@link PeerInfo} with these names. */
+  record Load(float ownedFraction, float spareFraction, boolean isBusy) {}
+
   /** Returns this node as others should see it. */
   PeerInfo getSelf();
 
@@ -56,8 +59,11 @@ public interface PeerDirectory extends RouteResolver {
   /** Stops or resumes offering this node as an owner. */
   void setDraining(boolean draining);
 
-  /** Tells peers what part of the key space this node has room for. */
-  void setSpareFraction(float fraction);
+  /** Tells peers how much this node owns, and what it has room for. */
+  void setLoad(Load load);
+
+  /** Returns whether this node is ineligible because its processor is much slower than others. */
+  boolean isSelfSlow();
 
   /** Makes this node a newcomer, because most of its co-owners have stopped answering it. */
   void reportLostContact();

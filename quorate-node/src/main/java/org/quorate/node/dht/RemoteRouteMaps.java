@@ -1,5 +1,6 @@
 package org.quorate.node.dht;
 
+import java.util.function.Consumer;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.rpc.BootstrapResolver;
@@ -28,9 +29,30 @@ final class RemoteRouteMaps {
     listing = new RouteListing(environment, routeRequester);
   }
 
-  /** Runs {@code callback} once a node has sent a route of {@code position}, or never. */
-  void requestRoute(long position, Runnable callback) {
-    resolver.resolveRoute(position, /* knownEpoch= */ 0, callback);
+  /**
+   * Runs {@code callback} once a node has sent a route of {@code position} or {@code lookup} has
+   * ended, or never. The lookup starts after {@code lookupDelayMillis} without a reply.
+   */
+  void requestRoute(
+      long position, long lookupDelayMillis, Consumer<Runnable> lookup, Runnable callback) {
+    boolean[] hasResult = {false};
+    Runnable onFirstResult =
+        () -> {
+          if (!hasResult[0]) {
+            hasResult[0] = true;
+            callback.run();
+          }
+        };
+    resolver.resolveRoute(position, /* knownEpoch= */ 0, onFirstResult);
+    environment
+        .scheduler()
+        .schedule(
+            lookupDelayMillis,
+            () -> {
+              if (!hasResult[0]) {
+                lookup.accept(onFirstResult);
+              }
+            });
   }
 
   void downloadMap() {

@@ -22,8 +22,9 @@ import org.quorate.protocol.wire.FindPeersRequest;
  * One search for an active owner of a position.
  *
  * <p>It asks the owners of the best known route, and those of each newer route that it learns. If
- * the first of them does not confirm, it also runs Kademlia lookups: of the position, then of the
- * point of the known route's shard, then of the points of ever shorter prefixes of the position.
+ * the first of them does not confirm, it also runs Kademlia lookups: of the point of the probable
+ * shard in a large network, then of the position, of the point of the known route's shard, and of
+ * the points of ever shorter prefixes of the position.
  */
 final class RouteLookup {
   private static final int RESULT_COUNT = 8;
@@ -124,8 +125,20 @@ final class RouteLookup {
 
   private void startLookups() {
     if (!finished && lookup == null) {
-      lookUpPoint(position);
+      lookUpPoint(
+          hasShardsOfManyNodes()
+              ? Shards.computePoint(Shards.getShardAt(position, estimateDepth()))
+              : position);
     }
+  }
+
+  /** In such a network, the peers that are closest to a position do not own it. */
+  private boolean hasShardsOfManyNodes() {
+    return table.estimateDepth(RESULT_COUNT) >= Shards.MAX_GROWTH_DEPTH - 1;
+  }
+
+  private int estimateDepth() {
+    return Math.max(Shards.getDepth(routes.findRegion(position)), Shards.MAX_GROWTH_DEPTH);
   }
 
   private void lookUpPoint(long point) {
@@ -149,6 +162,10 @@ final class RouteLookup {
   }
 
   private @Nullable Long findNextPoint() {
+    // Data, load or an earlier release may have split the shard further.
+    if (!visitedPoints.contains(position)) {
+      return position;
+    }
     List<Long> shards = new ArrayList<>();
     ShardRoute route = routes.findRoute(position);
     if (route != null) {

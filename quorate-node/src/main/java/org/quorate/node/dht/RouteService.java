@@ -15,6 +15,7 @@ import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.RouteListing;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Route;
@@ -160,13 +161,16 @@ final class RouteService {
    * Returns whether a shard of this size would hold about as many peers as this node's neighbors.
    */
   private boolean hasProbablySplit(ShardRoute route) {
-    int neighborDepth = table.estimateDepth(RoutingTable.NEIGHBOR_COUNT);
+    int neighborDepth =
+        Math.min(table.estimateDepth(RoutingTable.NEIGHBOR_COUNT), Shards.MAX_GROWTH_DEPTH - 1);
     return neighborDepth > 0 && Shards.getDepth(route.getShard()) <= neighborDepth;
   }
 
   /** In a large network, such a route would cost a client a redirect for each level of splits. */
   private boolean isFormerAncestor(ShardRoute route, long position) {
-    return !warmer.isNetworkSmall() && hasProbablySplit(route) && !isListable(position);
+    return !warmer.isNetworkSmall()
+        && !RouteListing.isOfLargeMap(route.wire())
+        && !isListable(position);
   }
 
   private boolean isDueForRefresh(long position) {

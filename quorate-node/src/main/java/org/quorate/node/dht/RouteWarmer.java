@@ -21,8 +21,8 @@ final class RouteWarmer {
   /** About 1,800 nodes, where a few budgets cover the whole map. */
   private static final int MAX_SMALL_DEPTH = 8;
 
-  /** This many lookups transfer about 10 MB, twice the map of 40,000 nodes. */
-  private static final int DOWNLOAD_MISS_COUNT = 512;
+  /** This many lookups transfer about 600 kB, twice a map of 1,024 shards. */
+  private static final int DOWNLOAD_MISS_COUNT = 32;
 
   private static final int REGIONS_PER_STEP = 128;
 
@@ -75,7 +75,7 @@ final class RouteWarmer {
     }
   }
 
-  /** Records that a client without a route has to wait for a lookup. */
+  /** Records that a client or a job of this node has to wait for a missing route. */
   void recordMiss() {
     if (environment.getMonotonicMillis() >= missIntervalEndMillis) {
       missIntervalEndMillis = environment.getMonotonicMillis() + MAX_AGE_MILLIS;

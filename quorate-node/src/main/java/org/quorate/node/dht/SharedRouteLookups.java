@@ -76,8 +76,8 @@ final class SharedRouteLookups {
         && routes.getAgeMillis(position) != RouteMap.UNKNOWN_AGE) {
       return region;
     }
-    int depth = Math.max(Shards.getDepth(region), table.estimateDepth(Shards.OWNER_COUNT));
-    return Shards.getShardAt(position, Math.min(depth, Shards.MAX_DEPTH));
+    int depth = Math.min(table.estimateDepth(Shards.OWNER_COUNT), Shards.MAX_GROWTH_DEPTH);
+    return Shards.getShardAt(position, Math.max(Shards.getDepth(region), depth));
   }
 
   /** Returns whether the lookup of {@code prefix}, or the pause after it, has yet to end. */

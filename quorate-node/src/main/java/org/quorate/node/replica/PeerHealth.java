@@ -164,6 +164,19 @@ public final class PeerHealth {
     return latest.getOverloaded();
   }
 
+  public boolean isSaturated() {
+    return latest.getSaturated();
+  }
+
+  /** Returns 0 unless the peer has a surplus shard. */
+  public float getOwnedFraction() {
+    return latest.getOwnedFraction();
+  }
+
+  public boolean isSlow() {
+    return latest.getSlow();
+  }
+
   /** Returns for how long the peer has been suspected, or has reported a failing disk. */
   public long getUselessMillis(long tick) {
     return (tick - usefulTick) * TICK_MILLIS;

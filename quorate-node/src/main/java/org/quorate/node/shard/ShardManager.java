@@ -260,7 +260,7 @@ public final class ShardManager {
     context.availability().handleTick();
     leaveGuard.handleTick();
     context.directory().setDraining(!context.availability().acceptsShards());
-    context.directory().setSpareFraction(capacity.measureSpareFraction());
+    capacity.handleTick();
     heartbeats.handleTick();
     retention.handleTick();
     resumer.handleTick();

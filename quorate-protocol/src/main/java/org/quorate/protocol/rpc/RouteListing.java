@@ -34,6 +34,7 @@ public record RouteListing(Environment environment, RouteRequester requester) {
   /** Downloads the shard map in the background, if it is small and {@code routes} has gaps. */
   void prefetchSmallMap(RouteCache routes) {
     if (!routes.isComplete()
+        && routes.getMaxDepth() < MIN_LARGE_DEPTH
         && Iterables.any(
             routes.getRoutes(), route -> Shards.getDepth(route.getShard()) <= MAX_PREFETCH_DEPTH)) {
       environment.counters().increment("route_prefetches");

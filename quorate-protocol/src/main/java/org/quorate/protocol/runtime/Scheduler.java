@@ -13,6 +13,14 @@ public interface Scheduler {
     return 0;
   }
 
+  /**
+   * Returns how long the processor takes for a task that is equal on all nodes, or 0 if the loop
+   * does not measure that. It may block the loop for tens of milliseconds.
+   */
+  default long measureReferenceTaskNanos() {
+    return 0;
+  }
+
   /** Runs {@code task} on the loop after {@code delayMillis}; never before this call returns. */
   Timer schedule(long delayMillis, Runnable task);
 }

@@ -97,7 +97,7 @@ final class QuorumMonitor implements MessageObserver {
    *
    * @param sizeFactor scales the estimate of lost quorums to a larger network
    */
-  void addMeasurements(ObjectNode report, long elapsedMillis, double sizeFactor) {
+  void addMeasurements(ObjectNode report, double estimatedShardCount) {
     shards.values().forEach(this::updateShard);
     ArrayNode seconds = report.putArray("shard_seconds_by_offline_owner_count");
     double offlineMillis = 0;
@@ -118,7 +118,7 @@ final class QuorumMonitor implements MessageObserver {
         .put("lost_quorum_count", lostQuorumCount)
         .put(
             "estimated_lost_quorums_per_year_at_40000_online_nodes",
-            lossCount * sizeFactor * YEAR_MILLIS / elapsedMillis);
+            lossCount * estimatedShardCount * YEAR_MILLIS / LongStream.of(shardMillis).sum());
   }
 
   private void recordRoute(Route route) {

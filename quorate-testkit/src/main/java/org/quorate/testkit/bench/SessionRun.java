@@ -28,7 +28,8 @@ public final class SessionRun {
   private static final Duration STEP = Duration.ofSeconds(1);
   private static final long HOUR_MILLIS = 3_600_000;
 
-  private static final double ESTIMATED_NODE_COUNT = 40_000;
+  /** The shards of 40,000 nodes. */
+  private static final double ESTIMATED_SHARD_COUNT = 1 << Shards.MAX_GROWTH_DEPTH;
 
   private final BenchmarkSettings settings;
   private final Profile profile;
@@ -97,8 +98,7 @@ public final class SessionRun {
       }
       cluster.runFor(STEP);
     }
-    monitor.addMeasurements(
-        report, settings.durationMillis(), ESTIMATED_NODE_COUNT / onlineCounts.mean());
+    monitor.addMeasurements(report, ESTIMATED_SHARD_COUNT);
     cluster.waitUntil(() -> openBookingCount == 0, Duration.ofMinutes(5));
     cluster.checkHistory();
     return report

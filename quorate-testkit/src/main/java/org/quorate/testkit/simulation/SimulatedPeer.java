@@ -54,6 +54,11 @@ public abstract sealed class SimulatedPeer permits SimulatedNode, SimulatedClien
     return getProcess().getBusyMicros() > LoadMonitor.TARGET_DELAY_MILLIS * 1_000;
   }
 
+  /** Keeps the event loop busy for {@code duration}, as another program's load would. */
+  public final void chargeCpuTime(Duration duration) {
+    execute(() -> getProcess().chargeCpuTime(duration.toNanos() / 1_000));
+  }
+
   /** Runs {@code task} on the process's event loop. Use it for every call into a state machine. */
   public final void execute(Runnable task) {
     getProcess().execute(task);
@@ -110,6 +115,7 @@ public abstract sealed class SimulatedPeer permits SimulatedNode, SimulatedClien
     Random random = cluster.createRandom();
     long originMillis = random.nextBoolean() ? 0 : random.nextLong(MAX_MONOTONIC_ORIGIN_MILLIS);
     process = new SimulatedProcess(cluster.getQueue(), host::getWallClockMillis, originMillis);
+    process.setCpuSlowdown(host::getCpuSlowdown);
     SimulatedEndpoint endpoint = cluster.createEndpoint(host, process, counters);
     Random idRandom = new Random(random.nextLong());
     T handler =

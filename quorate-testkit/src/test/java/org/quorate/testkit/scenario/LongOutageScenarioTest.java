@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ShardMap;
@@ -120,15 +121,12 @@ class LongOutageScenarioTest extends Scenario {
             Outage.PARTITION,
             () -> Lists.partition(cluster.getOwners(KEY).subList(0, 4), 2),
             Duration.ofMinutes(5));
-    boolean isLate = !getOwnersByShard().equals(originalOwners);
 
-    assertThat(
-            cluster.pollUntil(
-                () -> getOwnersByShard().equals(originalOwners),
-                Duration.ofSeconds(5),
-                Duration.ofMinutes(10)))
-        .isTrue();
-    KnownBugError.throwIf(isLate || !foreignCopies.isEmpty());
+    // The fourth substitute stays, because it is among the closest peers.
+    assertThat(getOwnersByShard().get(getRoute().getShard()))
+        .filteredOn(originalOwners.get(getRoute().getShard())::contains)
+        .hasSizeGreaterThanOrEqualTo(Shards.OWNER_COUNT - 1);
+    KnownBugError.throwIf(!getOwnersByShard().equals(originalOwners) || !foreignCopies.isEmpty());
   }
 
   /**

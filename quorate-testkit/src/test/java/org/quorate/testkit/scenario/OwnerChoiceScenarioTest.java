@@ -76,17 +76,17 @@ class OwnerChoiceScenarioTest extends Scenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {28, 120})
+  @ValueSource(ints = {28, 137})
   void limitsLoadOfBusiestNodeAndKeepsClosestPeers(int nodeCount) {
     startCluster(nodeCount);
-    runSeconds(60);
+    runSeconds(120);
 
     Map<SimulatedNode, Double> loads = new HashMap<>();
     int closestCount = 0;
     Collection<ShardMap.Entry> shards = cluster.getShardMap().getEntries();
     for (ShardMap.Entry entry : shards) {
       long shard = entry.getRoute().getShard();
-      List<SimulatedNode> closest = listClosestNodes(shard).subList(0, Shards.OWNER_COUNT);
+      List<SimulatedNode> closest = listClosestNodes(shard).subList(0, 16);
       assertThat(entry.activeOwners()).contains(closest.get(0));
       for (SimulatedNode owner : entry.activeOwners()) {
         loads.merge(
@@ -96,7 +96,8 @@ class OwnerChoiceScenarioTest extends Scenario {
         closestCount += closest.contains(owner) ? 1 : 0;
       }
     }
-    assertThat(Collections.max(loads.values())).isLessThanOrEqualTo(1.5);
+    // Whole shards add up to 1.25 or to less than the mean in the smaller network.
+    assertThat(Collections.max(loads.values())).isLessThanOrEqualTo(1.25);
     assertThat(closestCount).isGreaterThan(6 * shards.size());
   }
 

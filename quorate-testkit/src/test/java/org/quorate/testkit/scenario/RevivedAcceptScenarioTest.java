@@ -238,7 +238,10 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     decisionOwners.subList(0, 4).forEach(SimulatedNode::start);
     runSeconds(15);
 
-    recoverShards();
+    // Another shard of these nodes may start a copy, which makes the operator repeat the command.
+    if (!cluster.addClient().startRecovery().awaitResult().failures().isEmpty()) {
+      recoverShards();
+    }
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
   }

@@ -335,7 +335,7 @@ abstract class Scenario {
     request
         .setTransactionId(ByteString.copyFrom(id.toByteArray()))
         .setAttemptId(1)
-        .setEpoch(getRoute().getEpoch());
+        .setEpoch(getConfiguration(getReceiptKey(id)).getRoute().getEpoch());
     List<Envelope> replies =
         watchMessages(
             Messages.REGISTER_REPLY.and(Messages.matchSenders(owner)).and(matchRecipients(client)));

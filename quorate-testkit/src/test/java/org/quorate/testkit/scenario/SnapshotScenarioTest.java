@@ -76,7 +76,12 @@ class SnapshotScenarioTest extends ShardedScenario {
         addClient().startSnapshot(List.of(KEY, otherKey));
     runSeconds(2);
     assertThat(outcomes.getMatchCount()).isGreaterThanOrEqualTo(otherOwners.size());
-    assertThat(getCount(rival, "locks_followed")).isPositive();
+    // The rival has met the transfer's lock: it has asked for the outcome, or its second read
+    // waits.
+    assertThat(
+            getCount(rival, "locks_followed") > 0
+                || (getCount(rival, "attempts") > 1 && reads.size() == 1))
+        .isTrue();
     outcomes.release();
 
     assertCommitted(rivalCall);

@@ -11,7 +11,6 @@ import org.quorate.protocol.wire.Placement;
  *
  * @param machineId see {@link org.quorate.protocol.Machines}
  * @param distance from the shard's point
- * @param isFull whether the peer owns its share without this shard
  * @param isNearDiskLimit see {@link org.quorate.node.replica.Availability#isNearDiskLimit}
  */
 record Candidate(
@@ -23,7 +22,7 @@ record Candidate(
     Health health,
     boolean isOwner,
     long uptimeMillis,
-    boolean isFull,
+    Room room,
     boolean isNearDiskLimit) {
   /** The state of a prospective owner. Of the current owners, the last kinds are replaced first. */
   enum Health {
@@ -39,6 +38,25 @@ record Candidate(
     FAILED,
     /** Retires, with its operator's consent to a lower fault tolerance. */
     LEAVING_UNCONDITIONALLY
+  }
+
+  /** Whether a peer can carry the load of the shard. The last kinds are replaced first. */
+  enum Room {
+    AVAILABLE,
+    /** Would exceed its share with this shard, but by less than the owners that are full. */
+    LESS_FULL,
+    /** Owns its share without this shard, or is saturated. */
+    FULL,
+    /** An owner that has become ineligible because of its processor's speed. */
+    SLOW
+  }
+
+  boolean isFull() {
+    return room != Room.AVAILABLE;
+  }
+
+  boolean isSlow() {
+    return room == Room.SLOW;
   }
 
   boolean isLive() {
@@ -71,7 +89,7 @@ record Candidate(
     return Iterables.any(others, other -> other.machineId == machineId);
   }
 
-  Candidate withFull(boolean value) {
+  Candidate withRoom(Room value) {
     return new Candidate(
         peer,
         incarnation,

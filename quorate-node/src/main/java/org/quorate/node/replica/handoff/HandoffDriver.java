@@ -61,6 +61,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   private final Replica replica;
   private final HandoffProgress handoff;
   private final HandoffPlanner planner;
+
   private final RetentionSweep sweep;
   private final RetentionClock retention;
 
@@ -91,6 +92,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     this.replica = replica;
     this.handoff = replica.getHandoff();
     this.planner = planner;
+
     this.sweep = new RetentionSweep(context, replica);
     long nowMillis = context.getMonotonicMillis();
     nextPlanMillis = nowMillis;
@@ -152,6 +154,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     if (rank == 0) {
       planner.checkImportMark();
     }
+    planner.searchSubstitutes(/* isFirstOwner= */ rank == 0);
     if (rank == 0 && nowMillis >= nextWatermarkMillis) {
       sweep.startIfDue();
     }
@@ -294,7 +297,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     int candidateCount = rank == 0 ? PeerDirectory.CANDIDATE_COUNT : PeerDirectory.LOOKUP_SIZE;
     long nowMillis = context.getMonotonicMillis();
     plannedInputHash = planner.computeInputHash();
-    List<PeerInfo> closest = context.directory().getCandidates(planner.getPoint(), candidateCount);
+    List<PeerInfo> closest = planner.listCandidates(candidateCount);
     HandoffPlanner.Plan draft = planner.createPlan(closest, /* isForced= */ false);
     isAtTarget = (draft == null || rank > 0) && planner.hasFinalOwners();
     if (draft == null && isForced) {
@@ -321,6 +324,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     if (isClosed) {
       return;
     }
+    planner.forgetSubstitutes();
     HandoffPlanner.Plan confirmed =
         planner.createPlan(closest, isWatermarkDue() || mayLackAnnouncement());
     if (confirmed == null) {

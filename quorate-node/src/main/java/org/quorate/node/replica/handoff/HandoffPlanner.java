@@ -19,6 +19,7 @@ import org.quorate.node.replica.PeerHealth;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.replica.handoff.Candidate.Health;
+import org.quorate.node.replica.handoff.Candidate.Room;
 import org.quorate.node.replica.health.Capacity;
 import org.quorate.node.replica.health.FailureDetector;
 import org.quorate.node.restore.RevivalCompletion;
@@ -80,7 +81,8 @@ public final class HandoffPlanner {
   private final ShardContext context;
   private final Replica replica;
   private final FailureDetector detector;
-  private final Capacity capacity;
+  private final OwnerLoads loads;
+  private final SubstituteSearch search;
   private final SplitRule splits;
   private final ReturnWindow window;
   private final ImportMarkCheck markCheck;
@@ -106,7 +108,8 @@ public final class HandoffPlanner {
   public HandoffPlanner(
       ShardContext context, Replica replica, FailureDetector detector, Capacity capacity) {
     this.detector = detector;
-    this.capacity = capacity;
+    this.loads = new OwnerLoads(context, replica, detector, capacity);
+    this.search = new SubstituteSearch(context);
     this.splits = new SplitRule(context, replica);
     this.window = new ReturnWindow(context, replica);
     this.markCheck = new ImportMarkCheck(context, replica);
@@ -182,7 +185,7 @@ public final class HandoffPlanner {
     isMovePostponed =
         isSame
             && !keepsOwners(
-                new OwnerSelection(candidates, 0)
+                createSelection(candidates, 0)
                     .selectOwners(isHealthy ? Long.MAX_VALUE : vacantMillis));
     // Owners outside the shard move first. Otherwise they would inherit every descendant of it.
     boolean maySplit =
@@ -190,7 +193,7 @@ public final class HandoffPlanner {
             && (isSame
                 || (selected.size() == owners.size()
                     && countInShard(owners) >= replica.getQuorumSize()));
-    if (maySplit && isSplitDue(candidates)) {
+    if (maySplit && isSplitDue(candidates, loads.isSplitDue(closest))) {
       return buildPlan(owners, isRenamed, 2 * replica.getShard(), 2 * replica.getShard() + 1);
     }
     return isForced || isHandoffRequested() || !isSame || isRenamed
@@ -205,16 +208,34 @@ public final class HandoffPlanner {
       List<Candidate> owners, List<Candidate> candidates, long vacantMillis) {
     long provenMillis =
         LongMath.saturatedMultiply(context.genesis().getEligibilityMillis(), PROVEN_DELAY_FACTOR);
-    List<Candidate> selected =
-        new OwnerSelection(candidates, provenMillis).selectOwners(vacantMillis);
+    List<Candidate> selected = createSelection(candidates, provenMillis).selectOwners(vacantMillis);
     if (!window.isOpen() || !Iterables.all(owners, Candidate::isLive)) {
       return selected;
     }
     List<Candidate> returned =
-        new OwnerSelection(restrictToOriginalOwners(candidates), provenMillis).selectOwners(0);
+        createSelection(restrictToOriginalOwners(candidates), provenMillis).selectOwners(0);
     return OwnerLimits.measureExcess(selected) < OwnerLimits.measureExcess(returned)
         ? selected
         : returned;
+  }
+
+  private OwnerSelection createSelection(List<Candidate> candidates, long provenMillis) {
+    return new OwnerSelection(candidates, provenMillis, context.directory().getNodeCount());
+  }
+
+  /** See {@link SubstituteSearch}. */
+  void searchSubstitutes(boolean isFirstOwner) {
+    search.handleTick(isFirstOwner && loads.needsSubstitute() && !window.isOpen());
+  }
+
+  /** Returns the peers for a draft: those of the local table, and of the latest search. */
+  List<PeerInfo> listCandidates(int closestCount) {
+    return search.addPeers(context.directory().getCandidates(point, closestCount));
+  }
+
+  /** See {@link SubstituteSearch#clearPeers}. */
+  void forgetSubstitutes() {
+    search.clearPeers();
   }
 
   /** Returns for how long an owner has been unwritable, or the volunteers have had a majority. */
@@ -338,10 +359,8 @@ public final class HandoffPlanner {
     hash = 31 * hash + splits.countChangedSamples();
     excludedUntilMillis.values().removeIf(millis -> millis <= context.getMonotonicMillis());
     hash = 31 * hash + excludedUntilMillis.size();
-    for (int index = 0; index < replica.getViews().size(); index++) {
-      hash = 2 * hash + (isSurplus(index) ? 1 : 0);
-    }
-    return hash;
+    hash = 31 * hash + search.getResultCount();
+    return 31 * hash + loads.computeHash();
   }
 
   /** Returns whether every owner that {@code plan} relies on is answering this node. */
@@ -393,7 +412,7 @@ public final class HandoffPlanner {
     return splits.estimateSize();
   }
 
-  private boolean isSplitDue(List<Candidate> candidates) {
+  private boolean isSplitDue(List<Candidate> candidates, boolean isSaturated) {
     // Siblings can share a load only if each is the closest to another shard.
     boolean containsSiblings =
         Candidate.countMachines(selectInShard(candidates)) < countInShard(candidates);
@@ -401,7 +420,7 @@ public final class HandoffPlanner {
             && !replica.getConfiguration().getAwaitsOwners()
             && (containsSiblings
                 || Capacity.isOversized(replica.getShard(), context.directory().getNodeCount())))
-        || splits.isSplitDue(countInShard(candidates), candidates.size());
+        || splits.isSplitDue(countInShard(candidates), candidates.size(), isSaturated);
   }
 
   /** Time without a quorum does not count, because the owners that were cut off return together. */
@@ -437,7 +456,7 @@ public final class HandoffPlanner {
     for (Candidate candidate : candidates) {
       boolean isOriginal = window.isOriginalOwner(candidate.distance() ^ point);
       if (isOriginal || candidate.isOwner()) {
-        restricted.add(candidate.withFull(!isOriginal));
+        restricted.add(candidate.withRoom(isOriginal ? Room.AVAILABLE : Room.FULL));
       }
     }
     return restricted;
@@ -471,7 +490,7 @@ public final class HandoffPlanner {
                 Health.LIVE,
                 /* isOwner= */ false,
                 info.getUptimeSeconds() * 1_000L,
-                !capacity.hasRoom(info, replica.getShard()),
+                loads.classifyOutsider(info, search.hasFailed()),
                 /* isNearDiskLimit= */ false));
       }
     }
@@ -508,8 +527,7 @@ public final class HandoffPlanner {
               index == replica.getOwnerIndex()
                   ? context.directory().getSelf().getUptimeSeconds() * 1_000L
                   : view.health.getUptimeMillis(detector.getTick()),
-              isSurplus(index)
-                  && !Capacity.isOversized(replica.getShard(), context.directory().getNodeCount()),
+              loads.classifyOwner(index),
               index == replica.getOwnerIndex()
                   ? context.availability().isNearDiskLimit()
                   : view.health.isNearDiskLimit()));
@@ -542,12 +560,6 @@ public final class HandoffPlanner {
 
   private boolean hasFailedToRejoin(int index) {
     return isExcluded(replica.getOwners().get(index)) && isRenamed(index);
-  }
-
-  private boolean isSurplus(int index) {
-    return index == replica.getOwnerIndex()
-        ? capacity.getSurplusShard() == replica.getShard()
-        : replica.getViews().get(index).isSurplus;
   }
 
   private Placement getPlacement(int index, long position) {

@@ -125,9 +125,12 @@ record OwnerLimits(int ownerCount, int maxVolunteerCount, long provenMillis, int
         ImmutableList.sortedCopyOf(
             Comparator.comparing(Candidate::isVolunteer).thenComparing(this::isNewcomer), peers);
     // A lookup of the shard's point is fastest if the closest peer is an owner.
-    List<Candidate> closestFirst =
-        Lists.asList(peers.get(0), volunteersLast.toArray(new Candidate[0]));
-    return ImmutableList.of(peers, ownersFirst, closestFirst, volunteersLast);
+    return ImmutableList.of(
+        peers,
+        Lists.asList(peers.get(0), ownersFirst.toArray(new Candidate[0])),
+        Lists.asList(peers.get(0), volunteersLast.toArray(new Candidate[0])),
+        ownersFirst,
+        volunteersLast);
   }
 
   private List<Candidate> addGreedily(List<Candidate> kept, List<Candidate> peers, Level level) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.quorate.node.dht.PeerDirectory;
 import org.quorate.node.replica.handoff.Candidate.Health;
 import org.quorate.node.replica.health.FailureDetector;
 import org.quorate.protocol.Shards;
@@ -29,6 +30,12 @@ final class OwnerSelection {
   private static final int MIN_OWNER_COUNT = 3;
 
   private static final int MIN_QUORUM_SIZE = Shards.getQuorumSize(MIN_OWNER_COUNT);
+
+  /**
+   * In a larger network, only the closest peer displaces an owner that is among this many closest.
+   * Otherwise each new node would cause copies, and each of its departures others.
+   */
+  private static final int KEPT_RANK_COUNT = PeerDirectory.LOOKUP_SIZE;
 
   private static final Comparator<Candidate> BY_DISTANCE =
       Comparator.comparingLong(Candidate::distance);
@@ -51,16 +58,33 @@ final class OwnerSelection {
    * Ranks {@code candidates}: the current owners and some live peers, each key once.
    *
    * @param maxProvenMillis the uptime after which a peer is no newcomer, however old the others are
+   * @param nodeCount the eligible nodes of the network
    */
-  OwnerSelection(List<Candidate> candidates, long maxProvenMillis) {
+  OwnerSelection(List<Candidate> candidates, long maxProvenMillis, int nodeCount) {
     List<Candidate> others = new ArrayList<>();
 
-    for (Candidate candidate : ImmutableList.sortedCopyOf(BY_DISTANCE, candidates)) {
+    List<Candidate> sorted = ImmutableList.sortedCopyOf(BY_DISTANCE, candidates);
+    for (Candidate candidate : sorted) {
       // The closest peer is an owner even if it is full, so that a lookup of the point finds one.
-      boolean isPreferred = candidate.isLive() && (live.isEmpty() || !candidate.isFull());
+      boolean isPreferred =
+          candidate.isLive() && (!candidate.isFull() || (live.isEmpty() && !candidate.isSlow()));
       (isPreferred ? live : others).add(candidate);
     }
-    others.sort(Comparator.comparing(Candidate::health).thenComparing(other -> !other.isOwner()));
+    List<Candidate> closest =
+        ImmutableList.copyOf(
+            Iterables.limit(filterPeers(sorted, Candidate::isLive), KEPT_RANK_COUNT));
+    // Siblings share their machine's load by distance.
+    if (nodeCount > KEPT_RANK_COUNT
+        && live.size() > 1
+        && countMachines(closest) == closest.size()) {
+      long maxKeptDistance = closest.get(closest.size() - 1).distance();
+      live.subList(1, live.size())
+          .sort(Comparator.comparing(peer -> !peer.isOwner() || peer.distance() > maxKeptDistance));
+    }
+    others.sort(
+        Comparator.comparing(Candidate::health)
+            .thenComparing(Candidate::room)
+            .thenComparing(other -> !other.isOwner()));
     Iterables.addAll(owners, Iterables.filter(Iterables.concat(live, others), Candidate::isOwner));
     Iterables.addAll(live, Iterables.filter(others, Candidate::isLive));
     liveOwners = filterPeers(owners, Candidate::isLive);
@@ -220,7 +244,9 @@ final class OwnerSelection {
         Math.max(
             OwnerLimits.measureExcess(owners),
             target.size() == owners.size() ? OwnerLimits.measureExcess(target) : 0);
-    for (int count = Math.min(newOwners.size(), owners.size() / 2); count > 0; count--) {
+    // The slow owners are sources of the copies, so they go one at a time.
+    int maxNewCount = Iterables.any(owners, Candidate::isSlow) ? 1 : owners.size() / 2;
+    for (int count = Math.min(newOwners.size(), maxNewCount); count > 0; count--) {
       List<Candidate> kept = new ArrayList<>(filterPeers(target, Candidate::isOwner));
       kept.addAll(newOwners.subList(0, count));
       List<Candidate> step = addSurplusVolunteers(limits.addPeers(kept, remaining), owners.size());

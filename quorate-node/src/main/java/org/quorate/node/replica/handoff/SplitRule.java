@@ -120,7 +120,12 @@ public final class SplitRule {
         && estimateSize().recordCount() >= MIN_SPLIT_RECORD_COUNT;
   }
 
-  boolean isSplitDue(int peersInShard, int candidateCount) {
+  /**
+   * Returns whether the data or the load of the shard call for a split.
+   *
+   * @param isSaturated see {@link OwnerLoads#isSplitDue}
+   */
+  boolean isSplitDue(int peersInShard, int candidateCount, boolean isSaturated) {
     if (!isDivisible()) {
       return false;
     }
@@ -131,7 +136,7 @@ public final class SplitRule {
     int sizeFactor = isBusy ? BUSY_SPLIT_SIZE_FACTOR : 1;
     // A split for load helps only where the children can get different owners.
     return size.byteCount() / sizeFactor > context.genesis().getSplitBytes()
-        || (busySampleCount >= SPLIT_BUSY_SAMPLE_COUNT
+        || ((isSaturated || busySampleCount >= SPLIT_BUSY_SAMPLE_COUNT)
             && candidateCount > Shards.OWNER_COUNT
             && replica.getShard() != Shards.ROOT
             && peersInShard >= 2);

@@ -1,10 +1,8 @@
 package org.quorate.node.replica.health;
 
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +10,6 @@ import java.util.function.Predicate;
 import org.quorate.node.replica.PeerHealth;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
-import org.quorate.protocol.Machines;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Heartbeat;
 
@@ -34,8 +31,6 @@ public final class FailureDetector {
 
   /** Keyed with the address too, because a running copy of a dead owner has the same key. */
   private final Map<Peer, PeerHealth> healthByOwner = new LinkedHashMap<>();
-
-  private final Map<Peer, Long> machineIdsByOwner = new HashMap<>();
 
   private long tick;
   private boolean hasLostContact;
@@ -86,7 +81,7 @@ public final class FailureDetector {
       }
     }
     healthByOwner.values().removeIf(health -> health.getSharedTick() != tick);
-    machineIdsByOwner.keySet().retainAll(healthByOwner.keySet());
+
     List<PeerHealth> probed = new ArrayList<>();
     boolean isAnySuspected = false;
     for (PeerHealth health : healthByOwner.values()) {
@@ -98,21 +93,21 @@ public final class FailureDetector {
     }
     boolean hadLostContact = hasLostContact;
     // Mirrors hasFailed. With a stricter rule, a node could be evicted and stay eligible.
-    hasLostContact =
-        isAnySuspected
-            && 2 * countMachines(PeerHealth::hasMissedHeartbeat) > countMachines(health -> true);
+    hasLostContact = isAnySuspected && doubtsMostQuorums();
     if (hasLostContact && !hadLostContact) {
       context.directory().reportLostContact();
     }
     return probed;
   }
 
-  /** Returns the number of machines with a co-owner that matches {@code filter}. */
-  private long countMachines(Predicate<PeerHealth> filter) {
-    return Maps.filterValues(healthByOwner, filter::test).keySet().stream()
-        .map(machineIdsByOwner::get)
-        .distinct()
-        .count();
+  /** One shard without a quorum says little about this node's own link, if it has others. */
+  private boolean doubtsMostQuorums() {
+    int doubtedCount = 0;
+    for (Replica replica : context.replicas().getReplicas()) {
+      int ownerCount = Integer.bitCount(computeMask(replica, PeerHealth::hasMissedHeartbeat));
+      doubtedCount += ownerCount >= replica.getQuorumSize() ? 1 : 0;
+    }
+    return 2 * doubtedCount > context.replicas().getReplicas().size();
   }
 
   /**
@@ -128,7 +123,7 @@ public final class FailureDetector {
   }
 
   /** Returns whether messages wait here for so long that late replies say little about a peer. */
-  boolean isSelfOverloaded() {
+  public boolean isSelfOverloaded() {
     return context.peer().environment().load().getDelayMillis() > TICK_MILLIS / 2;
   }
 
@@ -185,9 +180,6 @@ public final class FailureDetector {
         replica.getViews().get(index).health =
             healthByOwner.computeIfAbsent(
                 replica.getOwners().get(index), key -> new PeerHealth(tick));
-        machineIdsByOwner.computeIfAbsent(
-            replica.getOwners().get(index),
-            owner -> Machines.getMachineId(replica.getConfiguration(), owner.computePosition()));
       }
     }
   }

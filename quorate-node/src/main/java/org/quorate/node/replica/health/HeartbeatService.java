@@ -217,6 +217,8 @@ public final class HeartbeatService {
             context.availability().isNearDiskLimit(),
             context.store().exceedsDiskLimit(),
             detector.isSelfOverloaded(),
+            context.directory().isSelfSlow(),
+            capacity.isSaturated(),
             capacity.getSurplusShard());
     for (PeerHealth health : detector.getPeers()) {
       hash = 31 * hash + Booleans.countTrue(health.hasMissedHeartbeat(), health.isSuspected());
@@ -277,6 +279,9 @@ public final class HeartbeatService {
         .setDiskFailing(context.availability().isDiskFailing())
         .setExceedsDiskLimit(context.store().exceedsDiskLimit())
         .setOverloaded(detector.isSelfOverloaded())
+        .setOwnedFraction(capacity.getSurplusShard() == 0 ? 0 : self.getOwnedFraction())
+        .setSaturated(capacity.isSaturated())
+        .setSlow(context.directory().isSelfSlow())
         .setUptimeSeconds(self.getUptimeSeconds())
         .setNextTickCount(tickCount < 0 ? IDLE_TICKS_PER_PEER : tickCount);
     context.peer().send(recipient, Message.newBuilder().setHeartbeat(heartbeat));

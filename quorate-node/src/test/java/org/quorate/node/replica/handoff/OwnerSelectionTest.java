@@ -8,14 +8,18 @@ import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quorate.node.replica.handoff.Candidate.Health;
+import org.quorate.node.replica.handoff.Candidate.Room;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Zones;
 
@@ -48,6 +52,45 @@ class OwnerSelectionTest {
   }
 
   @Test
+  void closestPeerIsOwnerWheneverLimitsPermitThat() {
+    for (int seed = 0; seed < NETWORK_COUNT; seed++) {
+      List<Candidate> peers = drawNetwork(new Random(seed), /* hasFaults= */ false);
+      peers.replaceAll(OwnerSelectionTest::createProvenPeer);
+      Candidate closest = Collections.min(peers, Comparator.comparingLong(Candidate::distance));
+
+      List<Candidate> owners = runHandoffs(seed, peers);
+
+      if (owners.size() > 1 && owners.stream().noneMatch(owner -> owner.peer() == closest.peer())) {
+        assertThat(Sets.combinations(new LinkedHashSet<>(peers), owners.size()))
+            .as("seed %s", seed)
+            .noneMatch(choice -> choice.contains(closest) && isWithinLimits(choice));
+      }
+    }
+  }
+
+  @Test
+  void onlyClosestPeerDisplacesOwnerAmongSixteenClosest() {
+    List<Candidate> peers = createAddressZones(/* isOutsiderFull= */ false, 20);
+    Set<Long> ownerRanks = Set.of(3L, 5L, 8L, 9L, 15L, 16L, 19L);
+    peers.replaceAll(peer -> copyPeer(peer, Health.LIVE, ownerRanks.contains(peer.distance())));
+
+    assertThat(runHandoffs(/* seed= */ 1, peers))
+        .extracting(Candidate::distance)
+        .containsExactly(0L, 1L, 3L, 5L, 8L, 9L, 15L);
+  }
+
+  @Test
+  void replacesSlowOwnersOneAtATimeEvenByFullPeers() {
+    List<Candidate> peers = createAddressZones(/* isOutsiderFull= */ false, 12);
+    peers.replaceAll(peer -> peer.withRoom(peer.distance() < 3 ? Room.SLOW : Room.FULL));
+
+    assertThat(new OwnerSelection(peers, PROVEN_MILLIS, peers.size()).selectOwners(0))
+        .filteredOn(Candidate::isSlow)
+        .hasSize(2);
+    assertThat(runHandoffs(0, peers)).noneMatch(Candidate::isSlow);
+  }
+
+  @Test
   void takesZoneFromAddress() {
     List<Candidate> peers = createAddressZones(/* isOutsiderFull= */ false, 9, 2, 2);
 
@@ -74,9 +117,12 @@ class OwnerSelectionTest {
   /** Returns the owners that no further handoff changes. */
   private static List<Candidate> runHandoffs(int seed, List<Candidate> initialPeers) {
     List<Candidate> peers = initialPeers;
+    // In a large network, owners stay although closer peers exist.
+    int nodeCount = seed % 2 == 0 ? peers.size() : 1_000;
     for (int step = 0; step < MAX_STEP_COUNT; step++) {
       List<Candidate> owners = peers.stream().filter(Candidate::isOwner).toList();
-      List<Candidate> next = new OwnerSelection(peers, PROVEN_MILLIS).selectOwners(Long.MAX_VALUE);
+      List<Candidate> next =
+          new OwnerSelection(peers, PROVEN_MILLIS, nodeCount).selectOwners(Long.MAX_VALUE);
       checkStep("seed " + seed + ", step " + step, owners, next);
       if (next.size() == owners.size() && next.containsAll(owners)) {
         return owners;
@@ -159,7 +205,7 @@ class OwnerSelectionTest {
               /* uptimeMillis= */ random.nextBoolean() && (hasFaults || !isVolunteer)
                   ? 0
                   : 2 * PROVEN_MILLIS,
-              /* isFull= */ random.nextInt(5) == 0,
+              drawRoom(random, isOwner && index % 2 == 0),
               /* isNearDiskLimit= */ isOwner && random.nextInt(5) == 0));
     }
     if (random.nextBoolean()) {
@@ -174,10 +220,32 @@ class OwnerSelectionTest {
               Health.LIVE,
               /* isOwner= */ false,
               first.uptimeMillis(),
-              /* isFull= */ false,
+              Room.AVAILABLE,
               /* isNearDiskLimit= */ false));
     }
     return peers;
+  }
+
+  private static Room drawRoom(Random random, boolean maybeSlow) {
+    if (random.nextInt(5) > 0) {
+      return Room.AVAILABLE;
+    }
+    return maybeSlow ? Room.SLOW : Room.FULL;
+  }
+
+  /** Returns {@code peer} as one that is neither a newcomer nor slow. */
+  private static Candidate createProvenPeer(Candidate peer) {
+    return new Candidate(
+        peer.peer(),
+        peer.incarnation(),
+        peer.machineId(),
+        peer.placement(),
+        peer.distance(),
+        peer.health(),
+        peer.isOwner(),
+        PROVEN_MILLIS,
+        peer.isSlow() ? Room.FULL : peer.room(),
+        peer.isNearDiskLimit());
   }
 
   /** Returns nodes without named zones, of which the 7 closest are the owners. */
@@ -195,7 +263,7 @@ class OwnerSelectionTest {
                 Health.LIVE,
                 /* isOwner= */ index < 7,
                 PROVEN_MILLIS,
-                /* isFull= */ isOutsiderFull && zone > 0,
+                isOutsiderFull && zone > 0 ? Room.FULL : Room.AVAILABLE,
                 /* isNearDiskLimit= */ false));
       }
     }
@@ -218,7 +286,7 @@ class OwnerSelectionTest {
         health,
         isOwner,
         peer.uptimeMillis(),
-        peer.isFull(),
+        peer.room(),
         peer.isNearDiskLimit());
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.runtime.CorruptStoreException;
@@ -12,6 +13,8 @@ import org.quorate.protocol.runtime.Timer;
 
 /** One event loop, from a process start to its crash. A task takes only the time charged to it. */
 public final class SimulatedProcess implements Scheduler {
+  private static final long REFERENCE_TASK_NANOS = 50_000;
+
   private final EventQueue queue;
   private final LongSupplier wallClock;
   private long monotonicOffsetMillis;
@@ -21,6 +24,7 @@ public final class SimulatedProcess implements Scheduler {
       exception -> {
         throw exception;
       };
+  private DoubleSupplier cpuSlowdown = () -> 0;
   private boolean alive = true;
   private boolean paused;
   private long sleepStartMillis = Long.MAX_VALUE;
@@ -79,6 +83,16 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public long getBusyMillis() {
     return chargedMicros / 1_000;
+  }
+
+  /** Sets the source of the factor on the time of {@link #measureReferenceTaskNanos}. */
+  public void setCpuSlowdown(DoubleSupplier factor) {
+    cpuSlowdown = factor;
+  }
+
+  @Override
+  public long measureReferenceTaskNanos() {
+    return Math.round(REFERENCE_TASK_NANOS * cpuSlowdown.getAsDouble());
   }
 
   /** Returns the part of the charged time that has not passed yet. */

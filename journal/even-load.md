@@ -1,0 +1,45 @@
+# Even load, and the size of large networks
+
+## Problem
+
+A simulated study of fff348e9 found three limits. A node could own 1.44 times the mean, and a booking gets the lowest admission limit of its shards, so equal machines refused 31% of the bookings with 24% idle.
+With 30% of the nodes 5 times slower, 26% failed. And the number of shards followed the nodes, to 16,104 at 40,000, which made everything slow that visits all shards.
+
+## The share of a node
+
+| Option | Result |
+|---|---|
+| Twice the shards, and a limit of 1.2 | The study's prototype. It doubles the map and the quorums that can be lost, and gives the same maximum at 50, 60 and 1,000 nodes |
+| A fixed limit of 1.2 | Rejected on paper. At 150 nodes 3 shards are 1.0 and 4 are 1.34, so every repair would leave a node that nobody can relieve |
+| **1.2, or the next whole shard above 1.05** | Chosen. 1,000 nodes: from 1.40 to 1.12. But 150 nodes stayed at 1.34 |
+| **A quarter of the shards split at 2.1 nodes in place of 2.5** | Chosen. 150 nodes: 1.17. At 137 nodes the worst had 1.83, because the free parts of the shares were all smaller than its shards |
+| **After two searches, any peer that would own less than the owner** | Chosen. 137 nodes: 1.22 when the network has settled, and 1.07 a minute later |
+
+A region of 32 nodes can have a third fewer than the mean, so the 48 closest peers are too few for such a limit. The first owner then looks up random positions: 166 lookups while 1,000 nodes formed.
+The limit is still up to 1.31 for about a fifth of the network sizes below 2,150 nodes. Above that, shards are too large for any such bound: at 5,000 nodes, two shards are 1.40.
+
+## Slow and saturated nodes
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How is speed measured? | The fastest of many runs of a fixed task, at doubling intervals | The time for each message. An idle node has cold caches and no batches, so it would look slow and stay idle |
+| What does a slow node become? | Ineligible, so that it counts neither as the closest peer nor for the mean share | Full: with 30% of such nodes, all others would exceed their shares. Draining: the study's prototype replaced all at once, and 44% committed in place of 74% |
+| Which shard does a saturated node give up? | Any but its busiest | The busiest would saturate the next owner, and move for good |
+| When does a shard split for saturation? | If it is the busiest of a saturated majority, and an idle peer has room | The study's rule, after 120 s of admission limits: an overload of the whole network would split every shard, and shards never merge |
+
+Wrong guess: that an idle peer has room. With the tighter limit none had, so after two searches an idle peer may exceed its share, and passes on a smaller shard.
+
+## Owners that stay
+
+An owner now stays while it is among the 16 closest. Two consequences were not expected.
+
+- Siblings rely on distance to share their machine's load: 6 of 24 owned nothing. The rule is off where the 16 closest include siblings.
+- The halves of a split keep the same owners, so a node has fewer co-owners. The loss of one shard's quorum was then the loss of most of them, which made healthy nodes newcomers and kept returning owners out.
+  A node now loses contact only with the quorums of most of its shards. The first attempt left out the co-owners that a majority had declared failed, but the first suspicion precedes that.
+
+The study's third rule, a choice by the history of sessions, is not built. Its own model shows no gain under `day`.
+
+## Retention
+
+Every shard asked every shard in turn. Now the first shard asks all, 32 at a time, and installs its second watermark even if it has nothing to delete. The others ask only that shard.
+They already accepted its watermark as the proof, so `Retention.tla` is unchanged. The study's tree was rejected: each level needs a handoff, and 1,024 shards that ask every 20 minutes are no load.
