@@ -698,7 +698,9 @@ public final class Dht implements PeerDirectory {
     if (uptime.isInBackoff() && isNeededForGrowth()) {
       uptime.skipBackoff();
     }
+    boolean wasMeasured = speed.getTaskNanos() > 0;
     speed.handleTick(this::getSelf, table.getEntries());
+    capacityAnnouncement.scheduleIf(!wasMeasured && speed.getTaskNanos() > 0);
     eligibility.setSlow(speed.isSlow());
     eligibility.setUptimeElapsed(uptime.isSufficient());
     sizeEstimator.handleTick();

@@ -3,7 +3,6 @@ package org.quorate.node.dht;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import com.google.common.math.Quantiles;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +53,7 @@ final class ProcessorSpeed {
       taskNanos = sampleCount++ == 0 ? nanos : Math.min(taskNanos, nanos);
       nextSampleMillis = scheduler.getMonotonicMillis() + (FIRST_INTERVAL_MILLIS << sampleCount);
     }
-    isSlow = getTaskNanos() > 0 && isSlow(self.get(), peers);
+    isSlow = getTaskNanos() > 0 && hasFasterSubstitutes(self.get(), peers);
   }
 
   /** Returns {@link PeerInfo#getReferenceTaskNanos} of this node. */
@@ -67,31 +66,31 @@ final class ProcessorSpeed {
   }
 
   /**
-   * Returns whether {@code self} takes several times as long as the median of the {@code peers},
-   * and faster ones can fill a shard within the limits on zones and volunteers.
+   * Returns whether most {@code peers} are several times faster than {@code self}, and can fill a
+   * shard within the limits on zones and volunteers. The thresholds are lower for a node that is
+   * slow already, so that one flapping peer moves no shard.
    */
-  static boolean isSlow(PeerInfo self, List<Entry> peers) {
-    int maxFastNanos = self.getReferenceTaskNanos() / MAX_SLOWDOWN;
-    List<Integer> measuredNanos = new ArrayList<>();
+  private boolean hasFasterSubstitutes(PeerInfo self, List<Entry> peers) {
+    int fasterCount = 0;
     List<Entry> substitutes = new ArrayList<>();
     for (Entry entry : peers) {
       PeerInfo peer = entry.state().getInfo();
-      if (peer.getReferenceTaskNanos() > 0) {
-        measuredNanos.add(peer.getReferenceTaskNanos());
-        if (peer.getReferenceTaskNanos() < maxFastNanos
-            && peer.getEligible()
+      if (peer.getReferenceTaskNanos() > 0
+          && peer.getReferenceTaskNanos() < taskNanos / MAX_SLOWDOWN) {
+        fasterCount++;
+        if (peer.getEligible()
             && (self.getPlacement().getVolunteer() || !peer.getPlacement().getVolunteer())) {
           substitutes.add(entry);
         }
       }
     }
-    return substitutes.size() >= MIN_SUBSTITUTE_COUNT
-        && Quantiles.median().compute(measuredNanos) < maxFastNanos
-        && canReplace(self, substitutes);
+    return fasterCount > peers.size() / (isSlow ? 3 : 2)
+        && countUsableMachines(self, substitutes)
+            >= (isSlow ? Shards.OWNER_COUNT : MIN_SUBSTITUTE_COUNT);
   }
 
   /** The node's own zone needs no limit, if that zone alone has enough substitutes. */
-  private static boolean canReplace(PeerInfo self, List<Entry> substitutes) {
+  private static int countUsableMachines(PeerInfo self, List<Entry> substitutes) {
     Set<Long> machineIds = Sets.newHashSet(Machines.getMachineId(self));
     Multiset<Long> zones = HashMultiset.create();
     int spreadCount = 0;
@@ -103,7 +102,7 @@ final class ProcessorSpeed {
       }
     }
     long ownZoneId = Zones.getZoneId(self.getPlacement(), Peer.decode(self.getPeer()));
-    return Math.max(spreadCount, zones.count(ownZoneId)) >= MIN_SUBSTITUTE_COUNT;
+    return Math.max(spreadCount, zones.count(ownZoneId));
   }
 
   /** Returns a sentence for the operator of a slow node, or null. */

@@ -21,12 +21,19 @@ final class GrayFailureCheck {
   /** A replacement, a move for balance, and a second try of the victim, which takes two. */
   private static final int MAX_OWNER_CHANGE_COUNT = 4;
 
+  /** After this uptime, slow nodes have asked to be replaced. Those moves are not flapping. */
+  private static final Duration SPEED_COMPARISON_TIME = Duration.ofSeconds(30);
+
   private GrayFailureCheck() {}
 
   /** First grows the cluster to 3 nodes, the fewest that tolerate a failure. */
   static void checkProgress(
       SimulatedCluster cluster, ClusterHealth health, ProgressCheck progress, Counters counters) {
     cluster.addNodes(Math.max(0, 3 - cluster.countRunningMachines()));
+    if (cluster.getNodes().stream().map(node -> node.getHost().getCpuSlowdown()).distinct().count()
+        > 1) {
+      cluster.runFor(SPEED_COMPARISON_TIME);
+    }
     cluster.waitUntilSettled();
     progress.refreshAddresses();
     Choices choices = new Choices(cluster.createRandom());
