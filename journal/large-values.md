@@ -37,3 +37,41 @@ download now skips running sources and falls back to every owner of the route.
 Pieces for the three lossy owners had filled each sender's transfer memory, of which any peer could
 take half, so replies were dropped. A peer now holds only as much as stays free. Then 120 of 120
 writes and reads succeeded, in at most 4.4 and 3.6 s; the lossy owners are replaced during such a run.
+
+## Second attempts of large bookings
+
+**Problem.** At fff348e9, bookings of 2 to 8 values of 64 KiB took 6.9 / 10.0 s on 7 real nodes, and those of 64 records 5.0 / 10.0 s. Both needed about two attempts. The target is 3 / 6 s.
+The profiles `large-values` and `many-records` reproduce them at `--scale 0.007`. Times are p50 / p99 in seconds; with under 100 bookings in a run, p99 is the slowest one.
+
+**Values of 64 KiB.** The limit for a function, 3 recovery delays, also ran during the upload. It ended 38 attempts of 76 transactions, and the downloads' limit one.
+The upload's window also hardly grew, because an acknowledgement from any owner beyond the mean distance counted as a queue.
+
+These are single simulated runs with `--datagrams`, of 33 bookings of 5 values whose coordinators all stay:
+
+| Changes, cumulative | Upload and commit, p50 | Booking | Verdict |
+|---|---:|---|---|
+| An upload keeps the locks for 6 recovery delays | 2.86 | 4.6 / 8.6 | Chosen. It removes the second attempt, but little time. Rivals wait longer behind a slow uplink |
+| A queue is a delay of half a round trip above that owner's own | 2.50 | 3.9 / 6.8 | Chosen. From 143 to 1,000 kbit/s the upload of 1 MiB takes as long as before |
+| Round 2 starts early for two current windows, not two minimal ones | 2.37 | 3.9 / 5.5 | Chosen. Lagging owners fetch 2.0 values for each booking, not 0.7 |
+| At most 128 KiB of downloads from one owner | 2.37 | 3.9 / 7.6 | Rejected. The read takes 1.63 s, not 1.47: the nearest owner's slow start beats a distant owner's |
+
+The second and later rows also gave downloads 6 recovery delays. That was dropped: it helps 1 booking in about 60, and a member then downloaded every ledger before it delegated.
+
+| `large-values` | Before | After | Attempts |
+|---|---|---|---|
+| Simulated, 80 s, seeds 1 to 3 | 4.4 / 13.0, 4.4 / 12.0, 4.7 / 10.1 | 3.9 / 9.0, 4.1 / 8.6, 3.8 / 7.1 | 1.67 to 1.76; 1.06 to 1.12 |
+| Real nodes on 16 cores, 45 s, in turn | 4.9 / 10.0, 4.9 / 7.7, 4.8 / 12.3 | 3.7 / 6.5, 4.0 / 5.8, 4.2 / 8.1 | 1.68 to 1.74; 1.00 to 1.11 |
+
+The target is missed. With a window that only grows, the median is still 4.0 s, and 3.1 s with no loss: 1.3 s for the read and 1.9 s for the write, both in slow start on new connections.
+So retransmissions cost 0.9 s, which a parity chunk might save, and the rest needs fewer bytes, such as only the changed range of a value. Neither is built.
+
+**64 records.** No timer is the cause. At a tenth of the rate, a simulated run takes 1.9 / 3.7 s and 1.08 attempts. At 3 bookings a second, two bookings share a record with a probability of about 28%,
+and each waiter holds its other records, so the waits form chains. In one traced run, 34 of 51 failed attempts gave way to a suspected deadlock.
+
+| `many-records` | Bookings | Attempts |
+|---|---|---|
+| Simulated, 30 s, seeds 1 to 3 | 2.8 / 7.4, 3.5 / 6.9, 2.6 / 6.1 | 1.25 to 1.56 |
+| The same with no vanishing coordinator, seed 1 | 5.8 / 10.9 | 2.41 |
+| Real nodes, the six runs above, which these changes do not affect | 3.0 to 5.0 / 7.7 to 10.5 | 1.26 to 2.07 |
+
+We guessed that the orphans lengthen the chains. The run without them is slower, so the chains are saturated by live bookings. Only other rules for waiting can meet the target.

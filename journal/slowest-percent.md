@@ -85,3 +85,14 @@ Each row includes those above it. Other commits landed between the rows, and som
 | | d08444d0 | 929, 921, 918 | 1,540, 1,489, 1,495 | 3,284, 1,990, 2,882 | 60.3, 58.2, 58.3 |
 | `lending-rights` | a37714e0 | 1,833, 1,859, 1,865 | 3,790, 3,938, 3,727 | 5,748, 5,388, 5,347 | 75.2, 74.5, 69.8 |
 | | d08444d0 | 1,133, 1,151, 1,144 | 1,696, 1,684, 1,662 | 2,437, 2,654, 2,145 | 63.5, 63.6, 64.6 |
+
+## A slow client whose second read finds the first stale
+
+`simulate --profile app --scale 0.02 --warm-up 8s --duration 30s` refused one booking as unavailable with each of the seeds 1 and 3. In seed 1, a client with a round trip of 1.24 s ran its function three times without locks,
+because only a failed vote switched it to locking reads. A stale read now does so too, and both seeds answer every booking. Whether fff348e9 was spared by more than its other random streams was not checked.
+
+| Milliseconds, seeds 1 and 3 | Before | After |
+|---|---|---|
+| p99.9 of all bookings | 11,953; 14,784 | 10,678; 9,201 |
+| p99 of all bookings | 6,974; 6,681 | 7,360; 6,403 |
+| p99 on normal links, which wait behind those locks | 3,086; 2,976 | 3,281; 3,135 |
