@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.hash.Hashing;
 import java.util.Comparator;
 import org.quorate.protocol.wire.AdmissionLimit;
+import org.quorate.protocol.wire.DelegationRequest;
 import org.quorate.protocol.wire.Message;
 
 /**
@@ -70,12 +71,14 @@ public final class SheddingRanks {
   }
 
   /**
-   * Returns the rank with which the transport carries {@code message}. A request for routes is
-   * never rejected, but comes last: it is a new client's first contact, or follows a dropped first
-   * round.
+   * Returns the rank with which the transport carries {@code message}. Two kinds are never
+   * rejected, but come last: a request for routes, which is a new client's first contact or follows
+   * a dropped first round, and the keepalive of a step that its delegate has not yet accepted.
    */
   public static int getRank(Message message) {
-    if (message.hasRouteRequest()) {
+    DelegationRequest step = message.getDelegationRequest();
+    if (message.hasRouteRequest()
+        || (step.getKind() == DelegationRequest.Kind.KEEPALIVE && step.getNonce() == 0)) {
       return MAX_RANK;
     }
     return message.hasAdmissionRequest()

@@ -66,7 +66,7 @@ public final class FairQueue<T> {
 
   private record ExcessEntry<T>(InetSocketAddress address, T datagram, long arrivalMillis) {}
 
-  private record Entry<T>(T datagram, int bytes, long arrivalMillis) {}
+  private record Entry<T>(T datagram, int bytes, int rank, long arrivalMillis) {}
 
   private static final class Source<T> {
     final InetSocketAddress address;
@@ -143,7 +143,7 @@ public final class FairQueue<T> {
       sources.put(address, source);
       (priorityAddresses.contains(address) ? priorityOrder : serviceOrder).add(source);
     }
-    source.datagrams.add(new Entry<>(datagram, bytes, nowMillis));
+    source.datagrams.add(new Entry<>(datagram, bytes, rank, nowMillis));
     source.bytes += bytes;
     totalBytes += bytes;
     return true;
@@ -161,6 +161,13 @@ public final class FairQueue<T> {
       Entry<T> entry = removeEntry(order);
       if (nowMillis - entry.arrivalMillis() > MAX_WAIT_MILLIS) {
         counters.increment(TransportCounters.DROPPED_OVERLOAD);
+        continue;
+      }
+      if (entry.rank() > maxRank) {
+        // The limit has fallen since its arrival.
+        addExcess(
+            new ExcessEntry<>(source.address, entry.datagram(), entry.arrivalMillis()),
+            entry.rank());
         continue;
       }
       count++;

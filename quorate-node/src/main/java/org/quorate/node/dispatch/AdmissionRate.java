@@ -38,7 +38,7 @@ final class AdmissionRate {
   private static final double TARGET_UTILIZATION = 0.94;
 
   // Relative changes of the capacity in CORRECTION_MILLIS.
-  private static final double UTILIZATION_GAIN = 2.5;
+  private static final double UTILIZATION_GAIN = 1.6;
   private static final double MAX_DECREASE = 0.4;
 
   // The growth rises from this fraction to all of it, in this time without a queue.
@@ -56,6 +56,15 @@ final class AdmissionRate {
 
   /** More queries of overdue calls for each new call are a standing queue. */
   private static final double MAX_OVERDUE_FRACTION = 0.5;
+
+  /** A rejected first round costs about this part of an admitted call. */
+  private static final double REJECTION_COST_FRACTION = 0.12;
+
+  /** Beyond about this part of the node's time, the inbound queue drops first rounds unread. */
+  private static final double MAX_REJECTION_FRACTION = 0.4;
+
+  /** The estimate of an idler node is too rough to call a burst a surge before its loop is busy. */
+  private static final double MIN_ESTIMATING_UTILIZATION = 0.3;
 
   private static final double MIN_UTILIZATION = 0.02;
 
@@ -76,6 +85,7 @@ final class AdmissionRate {
   private final OfferedRate reads = new OfferedRate();
   private final OfferedRate readRetries = new OfferedRate();
   private final OfferedRate overdueRetries = new OfferedRate();
+  private final OfferedRate rejections = new OfferedRate();
   private final DemandBacklog transactionBacklog = new DemandBacklog();
 
   /** Counts the transactions too, because they outrank the reads. */
@@ -94,6 +104,9 @@ final class AdmissionRate {
 
   /** The part of the transactions' class that the limit admits. */
   private double admittedFraction = 1;
+
+  /** What {@link #limit} would be if this node limited calls. */
+  private AdmissionLimit latestLimit = AdmissionLimit.getDefaultInstance();
 
   private @Nullable AdmissionLimit limit;
   private long busyMillis;
@@ -125,10 +138,15 @@ final class AdmissionRate {
     meanKeyCount += (keyCount - meanKeyCount) / MIN_EXCESS_CALL_COUNT;
     // A query precedes its first round by a round trip, so this feedback would oscillate with it.
     excessKeyCount += rank == SheddingRanks.ADMITTED ? 0 : keyCount;
-    // One interval of a slow node can hold seconds of work.
-    if (limit != null && excessKeyCount >= maxExcessKeyCount) {
-      limit = limit.toBuilder().setMaxRank(SheddingRanks.ADMITTED).build();
+    // One interval of a surge can hold seconds of work.
+    if (excessKeyCount >= maxExcessKeyCount
+        && (limit != null || meanUtilization >= MIN_ESTIMATING_UTILIZATION)) {
+      limit = latestLimit.toBuilder().setMaxRank(SheddingRanks.ADMITTED).build();
     }
+  }
+
+  void addRejection(int keyCount) {
+    rejections.addOffer(keyCount);
   }
 
   /** Returns the current limit, or null if everything is admitted and recently has been. */
@@ -180,7 +198,7 @@ final class AdmissionRate {
         Doubles.constrainToRange(
             excessKeyCount - budgetPerMilli * elapsedMillis, 0, maxExcessKeyCount);
     double excessFraction = excessKeyCount / maxExcessKeyCount;
-    AdmissionLimit next = computeLimit(elapsedMillis, budgetPerMilli, excessFraction);
+    latestLimit = computeLimit(elapsedMillis, budgetPerMilli, excessFraction);
 
     if (isLate) {
       lastLateMillis = nowMillis;
@@ -191,8 +209,8 @@ final class AdmissionRate {
     boolean isSurge = nowMillis - lastIdleMillis >= 2 * INTERVAL_MILLIS && excessFraction > 0.5;
     // The backlog of a short pause is gone before limiting starts.
     boolean isBehind = nowMillis - lastOnTargetMillis + delayMillis >= LoadMonitor.MAX_DELAY_MILLIS;
-    limit = wasLimiting || isSurge || isBehind ? next : null;
-    if (isLate || !wasLimiting || next.getMaxRank() < SheddingRanks.MAX_RANK) {
+    limit = wasLimiting || isSurge || isBehind ? latestLimit : null;
+    if (isLate || !wasLimiting || latestLimit.getMaxRank() < SheddingRanks.MAX_RANK) {
       lastLimitedMillis = nowMillis;
     }
   }
@@ -241,7 +259,7 @@ final class AdmissionRate {
   private AdmissionLimit computeLimit(
       long elapsedMillis, double budgetPerMilli, double excessFraction) {
     for (OfferedRate offers :
-        ImmutableList.of(transactions, retries, reads, readRetries, overdueRetries)) {
+        ImmutableList.of(transactions, retries, reads, readRetries, overdueRetries, rejections)) {
       offers.endInterval(elapsedMillis);
     }
     boolean hasStandingQueue =
@@ -255,10 +273,17 @@ final class AdmissionRate {
     loadRatio += reads.getKeysPerMilli() / highestPerMilli;
     readBacklog.addInterval(elapsedMillis, loadRatio, isClosed, hasStandingQueue);
 
+    // These end as the clients learn of the overload, so they are no part of the capacity.
+    double rejectionFraction =
+        Math.min(
+            REJECTION_COST_FRACTION * rejections.getKeysPerMilli() / capacityPerMilli,
+            MAX_REJECTION_FRACTION);
     AdmissionLimit.Builder next =
         AdmissionLimit.newBuilder()
             .setMaxRank(
-                budgetPerMilli > 0 ? findMaxRank(budgetPerMilli * (1 - excessFraction)) : 0);
+                budgetPerMilli > 0
+                    ? findMaxRank(budgetPerMilli * (1 - excessFraction) * (1 - rejectionFraction))
+                    : 0);
     if (transactionBacklog.isSustained()) {
       next.setMaxWaitMillis(transactionBacklog.getMaxWaitMillis());
     } else if (readBacklog.isSustained()) {

@@ -7,11 +7,13 @@ import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.DurationHistogram;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.AdmissionRequest;
+import org.quorate.protocol.wire.DelegationRequest;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 
@@ -64,6 +66,15 @@ public final class LoadShedder {
       return false;
     }
     environment.counters().increment("requests_shed");
+    nodeRate.addRejection(keyCount);
+    if (rank != SheddingRanks.ADMITTED) {
+      // No owner sees the first round of a call that its delegate rejects.
+      DelegationRequest step = message.getDelegationRequest();
+      addOffer(
+          rank,
+          (step.getReadsCount() + step.getDeclaredKeysCount()) * Shards.OWNER_COUNT,
+          AdmissionRequest.getDefaultInstance());
+    }
     environment
         .network()
         .send(
