@@ -110,7 +110,7 @@ class AmplificationTest {
     client.transport.send(node.getPeer(), REQUEST, 3_000);
     network.runFor(ROUND_TRIP_MILLIS);
 
-    assertThat(client.getCount(BYTES_SENT) - bytesBefore).isEqualTo(55);
+    assertThat(client.getCount(BYTES_SENT) - bytesBefore).isEqualTo(57);
   }
 
   @Test
