@@ -65,13 +65,10 @@ final class AdmissionQuery extends RetransmittedCall {
     unansweredPositions.addAll(positions);
   }
 
-  /**
-   * All shards use one random order of the owners, so that those with equal owners share one. The
-   * client keeps it until a query is unanswered, because each new owner costs a key agreement.
-   */
+  /** All shards use one random order of the owners, so that those with equal owners share one. */
   @Override
   protected void sendRequests() {
-    HashFunction hash = Hashing.murmur3_32_fixed(context.requester().getOwnerOrderSeed());
+    HashFunction hash = Hashing.murmur3_32_fixed(context.requester().drawOwnerOrderSeed());
     Comparator<Peer> order =
         Comparator.comparing((Peer owner) -> positionsByOwnerKey.containsKey(owner.publicKey()))
             .thenComparingInt(

@@ -22,6 +22,8 @@ public final class Requester {
   /** More concurrent uploads would evict each other from the owners' memory. */
   private static final int MAX_UPLOAD_BYTES = 2 << 20;
 
+  private static final long MAX_BUSY_QUERY_INTERVAL_MILLIS = 500;
+
   private static final int MIN_CALL_COUNT = 32;
   private static final int INITIAL_CALL_COUNT = 256;
   private static final int MAX_SILENT_SHARD_COUNT = 1_024;
@@ -39,7 +41,10 @@ public final class Requester {
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
 
   private final @Nullable Peer localNode;
-  private @Nullable Integer ownerOrderSeed;
+  private int ownerOrderSeed;
+
+  /** A query before this monotonic time draws a new order. */
+  private long ownerOrderBusyMillis = Long.MAX_VALUE;
 
   /** Creates the requester of a client. */
   public Requester(Environment environment) {
@@ -96,16 +101,22 @@ public final class Requester {
     return lookupTimesByShard;
   }
 
-  /** Returns the seed of the order in which queries for admission select an owner. */
-  int getOwnerOrderSeed() {
-    if (ownerOrderSeed == null) {
+  /**
+   * Returns the seed of the order in which a query for admission selects an owner. Each new owner
+   * costs a key agreement, but all owners need samples of a busy client's calls.
+   */
+  int drawOwnerOrderSeed() {
+    long nowMillis = environment.getMonotonicMillis();
+    if (nowMillis < ownerOrderBusyMillis) {
       ownerOrderSeed = environment.random().nextInt();
     }
+    ownerOrderBusyMillis = nowMillis + MAX_BUSY_QUERY_INTERVAL_MILLIS;
     return ownerOrderSeed;
   }
 
+  /** Makes the next query use another order. */
   void resetOwnerOrder() {
-    ownerOrderSeed = null;
+    ownerOrderBusyMillis = Long.MAX_VALUE;
   }
 
   public LostShards getLostShards() {
