@@ -2,15 +2,12 @@ package org.quorate.node.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Doubles;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.protocol.SheddingRanks;
-import org.quorate.protocol.SheddingRanks.RankClass;
 import org.quorate.protocol.runtime.LoadMonitor;
 import org.quorate.protocol.wire.AdmissionLimit;
-import org.quorate.protocol.wire.AdmissionRequest;
 
 /**
  * Decides up to which rank a node admits new calls. Rates count keys.
@@ -37,6 +34,8 @@ final class AdmissionRate {
   /** Closer to 1, queues cause retransmissions and recoveries, and fewer calls commit. */
   private static final double TARGET_UTILIZATION = 0.94;
 
+  private static final double BUSY_UTILIZATION = 0.85;
+
   // Relative changes of the capacity in CORRECTION_MILLIS.
   private static final double UTILIZATION_GAIN = 1.6;
   private static final double MAX_DECREASE = 0.4;
@@ -53,15 +52,6 @@ final class AdmissionRate {
 
   /** With less of its capacity as the budget, a node counts as closed. */
   private static final double CLOSED_FRACTION = 0.1;
-
-  /** More queries of overdue calls for each new call are a standing queue. */
-  private static final double MAX_OVERDUE_FRACTION = 0.5;
-
-  /** A rejected first round costs about this part of an admitted call. */
-  private static final double REJECTION_COST_FRACTION = 0.12;
-
-  /** Beyond about this part of the node's time, the inbound queue drops first rounds unread. */
-  private static final double MAX_REJECTION_FRACTION = 0.4;
 
   /** The estimate of an idler node is too rough to call a burst a surge before its loop is busy. */
   private static final double MIN_ESTIMATING_UTILIZATION = 0.3;
@@ -80,17 +70,7 @@ final class AdmissionRate {
   private static final int MIN_EXCESS_KEY_COUNT = 2 * Limits.MAX_RECORD_COUNT;
   private static final int MIN_EXCESS_CALL_COUNT = 32;
 
-  private final OfferedRate transactions = new OfferedRate();
-  private final OfferedRate retries = new OfferedRate();
-  private final OfferedRate reads = new OfferedRate();
-  private final OfferedRate readRetries = new OfferedRate();
-  private final OfferedRate overdueRetries = new OfferedRate();
-  private final OfferedRate rejections = new OfferedRate();
-  private final DemandBacklog transactionBacklog = new DemandBacklog();
-
-  /** Counts the transactions too, because they outrank the reads. */
-  private final DemandBacklog readBacklog = new DemandBacklog();
-
+  private final OfferedCalls offers = new OfferedCalls();
   private double admittedPerMilli;
   private double meanKeyCount = 1;
   private double meanUtilization;
@@ -101,9 +81,6 @@ final class AdmissionRate {
   private double excessKeyCount;
 
   private double maxExcessKeyCount = MIN_EXCESS_KEY_COUNT;
-
-  /** The part of the transactions' class that the limit admits. */
-  private double admittedFraction = 1;
 
   /** What {@link #limit} would be if this node limited calls. */
   private AdmissionLimit latestLimit = AdmissionLimit.getDefaultInstance();
@@ -117,20 +94,8 @@ final class AdmissionRate {
   private long lastOnTargetMillis;
   private long lastLimitedMillis;
 
-  /** Counts {@code keyCount} keys of calls. {@code query} is empty for a first round. */
-  void addOffer(int rank, int keyCount, AdmissionRequest query) {
-    boolean isRead = RankClass.findClass(rank) == RankClass.READ;
-    if (query.getRetryCount() == 0) {
-      (isRead ? reads : transactions).addOffer(keyCount);
-    } else if (isRead) {
-      readRetries.addOffer(keyCount);
-    } else {
-      // Its narrower range of ranks gives it the chances of that many calls.
-      retries.addOffer(keyCount * Math.min(query.getRetryCount(), 1 / admittedFraction));
-    }
-    if (query.getIsOverdue()) {
-      overdueRetries.addOffer(keyCount);
-    }
+  OfferedCalls getOffers() {
+    return offers;
   }
 
   void addAdmission(int rank, int keyCount) {
@@ -145,10 +110,6 @@ final class AdmissionRate {
     }
   }
 
-  void addRejection(int keyCount) {
-    rejections.addOffer(keyCount);
-  }
-
   /** Returns the current limit, or null if everything is admitted and recently has been. */
   @Nullable AdmissionLimit findLimit() {
     return limit;
@@ -161,7 +122,7 @@ final class AdmissionRate {
   /**
    * Recomputes the limit, if its interval has ended.
    *
-   * @param queueDelayMillis the part of {@code delayMillis} that says something about the capacity
+   * @param queueDelayMillis {@code delayMillis} without the wait of recoveries and aborts
    */
   void updateLimit(long nowMillis, long delayMillis, long queueDelayMillis, long totalBusyMillis) {
     long elapsedMillis = nowMillis - intervalStartMillis;
@@ -176,7 +137,7 @@ final class AdmissionRate {
       lastOpenMillis = nowMillis;
     }
     measureUtilization(nowMillis, elapsedMillis, totalBusyMillis, isLate);
-    double estimatePerMilli = estimateCapacityPerMilli();
+    double estimatePerMilli = admittedPerMilli / Math.max(meanUtilization, MIN_UTILIZATION);
     if (!wasLimiting
         || (isLate && maxRank == SheddingRanks.MAX_RANK && estimatePerMilli < capacityPerMilli)) {
       capacityPerMilli = estimatePerMilli;
@@ -198,7 +159,17 @@ final class AdmissionRate {
         Doubles.constrainToRange(
             excessKeyCount - budgetPerMilli * elapsedMillis, 0, maxExcessKeyCount);
     double excessFraction = excessKeyCount / maxExcessKeyCount;
-    latestLimit = computeLimit(elapsedMillis, budgetPerMilli, excessFraction);
+    // The corrected capacity is too low for some seconds after a queue, which justifies no refusal.
+    offers.endInterval(
+        elapsedMillis,
+        Math.max(capacityPerMilli, estimatePerMilli),
+        /* isClosed= */ budgetPerMilli < CLOSED_FRACTION * capacityPerMilli);
+    latestLimit =
+        offers.computeLimit(
+            budgetPerMilli
+                * (1 - excessFraction)
+                * (1 - offers.computeRejectionFraction(capacityPerMilli)),
+            /* admitsAny= */ budgetPerMilli > 0);
 
     if (isLate) {
       lastLateMillis = nowMillis;
@@ -213,10 +184,6 @@ final class AdmissionRate {
     if (isLate || !wasLimiting || latestLimit.getMaxRank() < SheddingRanks.MAX_RANK) {
       lastLimitedMillis = nowMillis;
     }
-  }
-
-  private double estimateCapacityPerMilli() {
-    return admittedPerMilli / Math.max(meanUtilization, MIN_UTILIZATION);
   }
 
   private void measureUtilization(
@@ -248,65 +215,13 @@ final class AdmissionRate {
               * Doubles.constrainToRange(
                   onTargetMillis / FULL_GROWTH_MILLIS, MIN_GROWTH_FRACTION, 1);
     }
-    double excessDelayMillis = Math.max(queueDelayMillis - LoadMonitor.TARGET_DELAY_MILLIS, 0);
+    // Waiting recoveries and aborts need the time of new calls only if the loop has no other.
+    long countedMillis = recentUtilization >= BUSY_UTILIZATION ? delayMillis : queueDelayMillis;
+    double excessDelayMillis = Math.max(countedMillis - LoadMonitor.TARGET_DELAY_MILLIS, 0);
     correction =
         Math.max(correction - excessDelayMillis / LoadMonitor.MAX_DELAY_MILLIS, -MAX_DECREASE);
     capacityPerMilli *=
         StrictMath.exp(
             correction * Math.min(elapsedMillis, RECENT_AVERAGE_MILLIS) / CORRECTION_MILLIS);
-  }
-
-  private AdmissionLimit computeLimit(
-      long elapsedMillis, double budgetPerMilli, double excessFraction) {
-    for (OfferedRate offers :
-        ImmutableList.of(transactions, retries, reads, readRetries, overdueRetries, rejections)) {
-      offers.endInterval(elapsedMillis);
-    }
-    boolean hasStandingQueue =
-        overdueRetries.getKeysPerMilli()
-            > MAX_OVERDUE_FRACTION * (transactions.getKeysPerMilli() + reads.getKeysPerMilli());
-    boolean isClosed = budgetPerMilli < CLOSED_FRACTION * capacityPerMilli;
-    // The corrected capacity is too low for some seconds after a queue, which justifies no refusal.
-    double highestPerMilli = Math.max(capacityPerMilli, estimateCapacityPerMilli());
-    double loadRatio = transactions.getKeysPerMilli() / highestPerMilli;
-    transactionBacklog.addInterval(elapsedMillis, loadRatio, isClosed, hasStandingQueue);
-    loadRatio += reads.getKeysPerMilli() / highestPerMilli;
-    readBacklog.addInterval(elapsedMillis, loadRatio, isClosed, hasStandingQueue);
-
-    // These end as the clients learn of the overload, so they are no part of the capacity.
-    double rejectionFraction =
-        Math.min(
-            REJECTION_COST_FRACTION * rejections.getKeysPerMilli() / capacityPerMilli,
-            MAX_REJECTION_FRACTION);
-    AdmissionLimit.Builder next =
-        AdmissionLimit.newBuilder()
-            .setMaxRank(
-                budgetPerMilli > 0
-                    ? findMaxRank(budgetPerMilli * (1 - excessFraction) * (1 - rejectionFraction))
-                    : 0);
-    if (transactionBacklog.isSustained()) {
-      next.setMaxWaitMillis(transactionBacklog.getMaxWaitMillis());
-    } else if (readBacklog.isSustained()) {
-      next.setMaxDeferredRank(RankClass.TRANSACTION.getMaxRank())
-          .setMaxWaitMillis(readBacklog.getMaxWaitMillis());
-    } else {
-      next.setMaxDeferredRank(SheddingRanks.MAX_RANK).setMaxWaitMillis(Integer.MAX_VALUE);
-    }
-    return next.build();
-  }
-
-  /** Returns the rank up to which {@code keysPerMilli} are offered. A class's ranks are uniform. */
-  private int findMaxRank(double keysPerMilli) {
-    double offeredPerMilli = transactions.getKeysPerMilli() + retries.getKeysPerMilli();
-    if (keysPerMilli <= offeredPerMilli) {
-      admittedFraction = keysPerMilli > 0 ? keysPerMilli / offeredPerMilli : 0;
-      return RankClass.TRANSACTION.interpolateRank(admittedFraction);
-    }
-    admittedFraction = 1;
-    return RankClass.READ.interpolateRank(
-        Math.min(
-            (keysPerMilli - offeredPerMilli)
-                / (reads.getKeysPerMilli() + readRetries.getKeysPerMilli()),
-            1));
   }
 }

@@ -66,7 +66,7 @@ public final class LoadShedder {
       return false;
     }
     environment.counters().increment("requests_shed");
-    nodeRate.addRejection(keyCount);
+    nodeRate.getOffers().addRejection(keyCount);
     if (rank != SheddingRanks.ADMITTED) {
       // No owner sees the first round of a call that its delegate rejects.
       DelegationRequest step = message.getDelegationRequest();
@@ -102,7 +102,7 @@ public final class LoadShedder {
     limitListener = listener;
   }
 
-  /** See {@link AdmissionRate#addOffer}. */
+  /** See {@link OfferedCalls#addOffer}. */
   void addOffer(int rank, int keyCount, AdmissionRequest query) {
     if (findNodeLimit() != null) {
       limitListener.run();
@@ -114,8 +114,8 @@ public final class LoadShedder {
         /* totalBusyMillis= */ 0);
     int totalKeyCount = keyCount * environment.network().getRepresentedCount();
     if (totalKeyCount > 0) {
-      nodeRate.addOffer(rank, totalKeyCount, query);
-      senderRate.addOffer(rank, totalKeyCount, query);
+      nodeRate.getOffers().addOffer(rank, totalKeyCount, query);
+      senderRate.getOffers().addOffer(rank, totalKeyCount, query);
     }
   }
 
