@@ -60,3 +60,12 @@ Latency no longer diverges: 1.02 / 2.73 s from second 5 of the burst on, with no
 
 Slow client machines, two with over 40% withheld, were the main cause for 41% of the slowest 1% without a fault. One node reached 348 MiB.
 **The checker reported 77 late settlements,** some from the warm-up, and no other violation. Two faults of the benchmark showed: latency rose some seconds before each kill, and the second outage counted every shard as lost.
+
+## The next questions
+
+Admission, placement, repair and the waits on a key have all changed since that run.
+
+1. What is p99 now that a stall sets no lasting limit, and do the clients' collectors explain the late starts?
+2. Does 4,500/s hold for 3 minutes, and where is the knee?
+3. Do members' IDs all settle after a mass kill, and do bookings with their quorums commit?
+4. What does a booking through a procedure take?

@@ -146,13 +146,47 @@ public record Profile(
     }
   }
 
-  /** An interval of the measurement in which the arrival rate is multiplied. */
-  public record Burst(double rateFactor, double startSeconds, double durationSeconds) {
+  /**
+   * An interval of the measurement in which the arrival rate is multiplied.
+   *
+   * @param laterSteps what follows that interval, in order
+   */
+  public record Burst(
+      double rateFactor, double startSeconds, double durationSeconds, List<Step> laterSteps) {
+    /** A further interval. */
+    public record Step(double rateFactor, double durationSeconds) {
+      /** Validates the fields. */
+      public Step {
+        checkRange("burst.later_steps.rate_factor", rateFactor, 1, 100);
+        checkRange("burst.later_steps.duration_seconds", durationSeconds, 0, MAX_SECONDS);
+      }
+    }
+
     /** Validates the fields. */
     public Burst {
       checkRange("burst.rate_factor", rateFactor, 1, 100);
       checkRange("burst.start_seconds", startSeconds, 0, MAX_SECONDS);
       checkRange("burst.duration_seconds", durationSeconds, 0, MAX_SECONDS);
+      laterSteps = List.copyOf(laterSteps);
+    }
+
+    public double getMaxRateFactor() {
+      return laterSteps.stream().mapToDouble(Step::rateFactor).reduce(rateFactor, Math::max);
+    }
+
+    /** Returns the factor at {@code seconds} into the measurement. */
+    public double getRateFactorAt(double seconds) {
+      double endSeconds = startSeconds + durationSeconds;
+      if (seconds < endSeconds) {
+        return seconds < startSeconds ? 1 : rateFactor;
+      }
+      for (Step step : laterSteps) {
+        endSeconds += step.durationSeconds();
+        if (seconds < endSeconds) {
+          return step.rateFactor();
+        }
+      }
+      return 1;
     }
   }
 

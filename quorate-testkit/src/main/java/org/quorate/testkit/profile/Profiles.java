@@ -92,6 +92,9 @@ public final class Profiles {
         app.putIfAbsent("ledgers", readBuiltIn("standard").at("/app/ledgers"));
         app.putIfAbsent("reads", readBuiltIn("standard").at("/app/reads"));
       }
+      if (tree.get("burst") instanceof ObjectNode burst) {
+        burst.putIfAbsent("later_steps", burst.arrayNode());
+      }
       if (tree.get("clients") instanceof ObjectNode clients) {
         clients.putIfAbsent("watched_record_count", clients.numberNode(0));
       }

@@ -33,7 +33,7 @@ public final class LoadGenerator {
   private static final double BUSY_SNAPSHOTS_PER_BOOKING = 0.1;
 
   private static final int AUDIT_CONCURRENCY = 32;
-  private static final Profile.Burst NO_BURST = new Profile.Burst(1, 0, 0);
+  private static final Profile.Burst NO_BURST = new Profile.Burst(1, 0, 0, List.of());
 
   private final Workload workload;
   private final Profile profile;

@@ -5,15 +5,17 @@ import org.quorate.testkit.profile.Profile;
 
 /** Arrival times at {@code ratePerSecond}, or a multiple of it during {@code burst}. */
 record PoissonProcess(double ratePerSecond, Profile.Burst burst, Interval interval, Random random) {
-  /** Returns the arrival after {@code previousMicros}, by thinning a process at the burst rate. */
+  /**
+   * Returns the arrival after {@code previousMicros}, by thinning a process at the highest rate.
+   */
   long drawNextMicros(long previousMicros) {
     long micros = previousMicros;
-    boolean inBurst;
+    double maxFactor = burst.getMaxRateFactor();
+    double factor;
     do {
-      micros += drawGapMicros(ratePerSecond * burst.rateFactor(), random);
-      double secondsIntoBurst = interval.getSecondsAt(micros) - burst.startSeconds();
-      inBurst = secondsIntoBurst >= 0 && secondsIntoBurst < burst.durationSeconds();
-    } while (!inBurst && random.nextDouble() * burst.rateFactor() >= 1);
+      micros += drawGapMicros(ratePerSecond * maxFactor, random);
+      factor = burst.getRateFactorAt(interval.getSecondsAt(micros));
+    } while ((factor == 1 || factor < maxFactor) && random.nextDouble() * maxFactor >= factor);
     return micros;
   }
 
