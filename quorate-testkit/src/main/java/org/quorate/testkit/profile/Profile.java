@@ -170,7 +170,7 @@ public record Profile(
       laterSteps = List.copyOf(laterSteps);
     }
 
-    public double getMaxRateFactor() {
+    public double computeMaxRateFactor() {
       return laterSteps.stream().mapToDouble(Step::rateFactor).reduce(rateFactor, Math::max);
     }
 

@@ -10,7 +10,7 @@ record PoissonProcess(double ratePerSecond, Profile.Burst burst, Interval interv
    */
   long drawNextMicros(long previousMicros) {
     long micros = previousMicros;
-    double maxFactor = burst.getMaxRateFactor();
+    double maxFactor = burst.computeMaxRateFactor();
     double factor;
     do {
       micros += drawGapMicros(ratePerSecond * maxFactor, random);

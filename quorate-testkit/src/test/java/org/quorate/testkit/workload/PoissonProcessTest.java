@@ -35,6 +35,6 @@ class PoissonProcessTest {
 
     assertThat(DoubleStream.of(9, 10, 20, 25, 30).map(burst::getRateFactorAt))
         .containsExactly(1.0, 2.0, 4.0, 3.0, 1.0);
-    assertThat(burst.getMaxRateFactor()).isEqualTo(4);
+    assertThat(burst.computeMaxRateFactor()).isEqualTo(4);
   }
 }
