@@ -97,7 +97,7 @@ class RepairDelayScenarioTest extends Scenario {
     removeNetworkFaults();
     cluster.waitUntil(() -> cluster.getOwners(KEY).contains(nodeC), Duration.ofSeconds(120));
 
-    assertThat(getCount(nodeC, "records_copied")).as("copied once").isBetween(4_000L, 4_100L);
+    assertThat(getCount(nodeC, "records_copied")).as("copied once").isBetween(8_000L, 8_100L);
   }
 
   @Test
@@ -301,17 +301,18 @@ class RepairDelayScenarioTest extends Scenario {
 
   /**
    * Returns the active owners 60 s after {@code nodeB} has restarted. {@code nodeC} restarted 10 s
-   * before it, and gets its pages every 10 s.
+   * before it, and gets its pages every 10 s. Each delivery is a window of up to 1,200 records, so
+   * 6 deliveries cannot complete a refill.
    */
   private List<SimulatedNode> listOwnersAfterRestartBesideSlowOwner(boolean isWiped) {
     startCluster(5);
-    installLargeRecords(4_000);
+    installLargeRecords(8_000);
     MessageRule pages = holdMessages(FULL_PAGE.and(matchRecipients(nodeC)));
     if (isWiped) {
       nodeC.wipeDisk();
       nodeC.start();
-      // The shard of 32 MB fits once, but not twice.
-      nodeC.getStorage().setDiskLimitBytes(40_000_000);
+      // The shard of 64 MB fits once, but not twice.
+      nodeC.getStorage().setDiskLimitBytes(80_000_000);
     } else {
       nodeC.restart();
     }
