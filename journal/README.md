@@ -56,6 +56,8 @@ Each file records one design decision: the problem, every option with its number
 - [The cases of a revival and of a conflict](revival-rules.md)
 - [A revived shard settles before it opens](revival-settlement.md)
 - [Repair that costs what changed](repair-cost.md)
+- [The rate of a copy, and repair under load](copy-rate.md)
+- [The cost of a shard without a quorum](lost-shards.md)
 - [Faults that take a quarter of an aged network](regional-faults.md)
 - [Choosing between two chains](conflicts.md)
 - [A network is founded once](founding.md)
