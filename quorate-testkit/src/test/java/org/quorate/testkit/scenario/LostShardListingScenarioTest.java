@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.RecordPage;
 import org.quorate.protocol.PageRequest;
 import org.quorate.testkit.simulation.PendingResult;
@@ -49,10 +51,14 @@ class LostShardListingScenarioTest extends ShardedScenario {
     listings.forEach(listing -> assertThat(listing.awaitResult()).isPresent());
   }
 
-  /** Only a quorum's reply ends a shard's silence, so one of its calls must be sent. */
-  @Test
-  void servesShardAfterItsOwnSilenceWhileListingsArrive() {
-    PageRequest healthyPage = silenceHealthyShard();
+  /**
+   * Only a quorum's reply ends a shard's silence, so one of its calls must be sent. Without reports
+   * of the loss, the listings are not refused early and fill the window of the silent shards.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesShardAfterItsOwnSilenceWhileListingsArrive(boolean isLossReported) {
+    PageRequest healthyPage = silenceHealthyShard(isLossReported);
     submitListingsAtFixedRate(10);
 
     for (int sampleIndex = 0; sampleIndex < 5; sampleIndex++) {
@@ -66,7 +72,7 @@ class LostShardListingScenarioTest extends ShardedScenario {
 
   @Test
   void servesCallsThatWereQueuedDuringSilenceOfTheirShard() {
-    PageRequest healthyPage = silenceHealthyShard();
+    PageRequest healthyPage = silenceHealthyShard(/* isLossReported= */ true);
 
     List<PendingResult<Optional<RecordPage>>> pages =
         Stream.generate(() -> client.startPageRead(healthyPage)).limit(10).toList();
@@ -76,8 +82,11 @@ class LostShardListingScenarioTest extends ShardedScenario {
   }
 
   /** Returns a page of a shard that answers again, and that the client still takes for silent. */
-  private PageRequest silenceHealthyShard() {
+  private PageRequest silenceHealthyShard(boolean isLossReported) {
     startListings();
+    if (!isLossReported) {
+      dropMessages(Messages.LOSS_REPORT);
+    }
     PageRequest healthyPage = createPageRequest(keyOwners);
     retryListings(10);
     assertThat(client.startPageRead(healthyPage).awaitResult()).as("first page").isPresent();

@@ -90,6 +90,31 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     awaitLocks(KEY, 1, nodeA, nodeB, nodeC);
   }
 
+  /** A request's digests cover only the first page, so the other pages need outlines. */
+  @Test
+  void handoffAfterResumptionDownloadsNoKnownValueOnLaterPages() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    SimulatedClient client = addClient();
+    dropMessages(Messages.REGISTER_REQUEST.or(Messages.RECOVERY));
+    String value = "v".repeat(100_000);
+    List<String> keys = IntStream.range(0, 20).mapToObj(index -> "photo/" + index).toList();
+    keys.forEach(
+        key -> startCommit(client, TransactionRequest.newBuilder().put(key, value).build()));
+    keys.forEach(key -> awaitLocks(key, 1, nodeA, nodeB, nodeC));
+    runSeconds(2);
+    client.crash();
+    List<Envelope> pages = watchMessages(DELTA_REPLY);
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA, nodeB, nodeC);
+
+    assertThat(pages)
+        .extracting(page -> page.message().getSerializedSize())
+        .allMatch(byteCount -> byteCount < value.length());
+    assertThat(keys).allMatch(key -> NodeState.countStoredLocks(nodeC, key) > 0);
+  }
+
   /** C misses a write after its comparison, so only the final merge can give it the record. */
   @Test
   void handoffAfterResumptionDownloadsNewerRecord() {
