@@ -46,6 +46,11 @@ Without credit locks a third of the barriers failed, because an add below the ti
 the survey. Without the report, a coordinator took deferring owners for failed ones, and 3% of the
 bookings needed a second attempt.
 
+`lending-ledgers --scale 0.05` went from 3.58 / 14.3 to 1.17 / 2.46, with all of these changes.
+
+`fee-stripes --scale 0.02` has 20 stripes. Its bookings take 1.05 / 1.58, against 1.04 / 1.50 without a fee, and its five
+sums 0.43 / 0.53.
+
 ## The bound of a stale read
 
 | Option | Result |
