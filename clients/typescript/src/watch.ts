@@ -339,8 +339,7 @@ export class Watches {
           connection.signal,
         );
         const states = new StateOrder((state) => connection.signal.aborted || reportState(state));
-        const data = readEvents(response, restartTimer, (id) => this.#http.recordTimestamp(id));
-        const events = parseSnapshots(data, states, (state) => {
+        const events = parseSnapshots(readEvents(response, restartTimer), states, (state) => {
           if (state === "disconnected" && this.#http.leaveGateway(baseUrl)) {
             disconnect();
           } else {
@@ -349,6 +348,7 @@ export class Watches {
         });
         for await (const [event, snapshotNumber] of skipToLatest(events)) {
           this.#http.pinGeneration(response);
+          this.#http.recordTimestamp(event.timestamp ?? null);
           const snapshot = await this.#confirmSnapshot(keys, watch, decodeSnapshot(event), signal);
           if (signal?.aborted) {
             return;

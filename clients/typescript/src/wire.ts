@@ -21,6 +21,7 @@ interface RecordJson {
 export interface SnapshotJson {
   records: RecordJson[];
   lock_holder?: string;
+  timestamp?: string;
 }
 
 /** Keeps a long version or result, which JSON.parse would round. No JSON string can match. */
@@ -148,15 +149,8 @@ function decodeBase64(base64: string): Uint8Array {
   return new Uint8Array(binary.length).map((_, index) => binary.charCodeAt(index));
 }
 
-/**
- * Yields the data of each event in the gateway's stream. Calls `onBytes` for each chunk, and `onId`
- * before the data of an event with an ID.
- */
-export async function* readEvents(
-  response: Response,
-  onBytes: () => void,
-  onId: (id: string) => void = () => {},
-): AsyncGenerator<string> {
+/** Yields the data of each event in the gateway's stream, and calls `onBytes` for each chunk. */
+export async function* readEvents(response: Response, onBytes: () => void): AsyncGenerator<string> {
   const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
   let partialLine = "";
   for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
@@ -164,12 +158,6 @@ export async function* readEvents(
     const lines = chunk.value.split("\n");
     lines[0] = partialLine + lines[0];
     partialLine = lines.pop() ?? "";
-    for (const line of lines) {
-      if (line.startsWith("id: ")) {
-        onId(line.slice(4));
-      } else if (line.startsWith("data: ")) {
-        yield line.slice(6);
-      }
-    }
+    yield* lines.filter((line) => line.startsWith("data: ")).map((line) => line.slice(6));
   }
 }

@@ -305,10 +305,8 @@ final class WatchStream {
       return pollEvent();
     }
     sentDigest = digest;
-    return new SnapshotChunks(
-        "id: " + CallerClients.getObservedTimestamp(client) + "\ndata: ",
-        snapshot.records(),
-        "\n\n");
+    String timestamp = ",\"timestamp\":\"" + CallerClients.getObservedTimestamp(client) + "\"";
+    return new SnapshotChunks("data: ", snapshot.records(), timestamp, "\n\n");
   }
 
   /**

@@ -33,10 +33,15 @@ public final class SnapshotChunks implements Iterator<byte[]> {
   private boolean isText;
   private boolean isComplete;
 
-  /** Encodes {@code snapshot} between {@code prefix} and {@code suffix}. */
-  public SnapshotChunks(String prefix, Map<String, VersionedValue> snapshot, String suffix) {
+  /**
+   * Encodes {@code snapshot} between {@code prefix} and {@code suffix}.
+   *
+   * @param otherFields the JSON of the object's further fields, each after a comma
+   */
+  public SnapshotChunks(
+      String prefix, Map<String, VersionedValue> snapshot, String otherFields, String suffix) {
     records = snapshot.entrySet().iterator();
-    this.suffix = suffix;
+    this.suffix = "]" + otherFields + "}" + suffix;
     writeText(prefix + "{\"records\":[");
   }
 
@@ -56,7 +61,7 @@ public final class SnapshotChunks implements Iterator<byte[]> {
       } else if (records.hasNext()) {
         startRecord(records.next());
       } else {
-        writeText("]}" + suffix);
+        writeText(suffix);
         isComplete = true;
       }
     }

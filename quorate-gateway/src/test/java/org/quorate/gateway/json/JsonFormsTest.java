@@ -44,7 +44,7 @@ class JsonFormsTest {
             "binary", new VersionedValue(1, Bytes.concat(text, new byte[] {-1})),
             "absent", new VersionedValue(0, null));
 
-    byte[][] chunks = Iterators.toArray(new SnapshotChunks("<", snapshot, ">"), byte[].class);
+    byte[][] chunks = Iterators.toArray(new SnapshotChunks("<", snapshot, "", ">"), byte[].class);
 
     assertThat(Bytes.concat(chunks))
         .asString(UTF_8)

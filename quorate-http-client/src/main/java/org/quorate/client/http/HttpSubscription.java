@@ -223,9 +223,9 @@ final class HttpSubscription implements ClientTransport.Subscription {
         EventSource source, @Nullable String id, @Nullable String type, String data) {
       try {
         if (type == null) {
-          gateways.recordTimestamp(id);
-          if (pendingRecords.getAndSet(ApiJson.decodeRecords(JsonObject.parseObject(data), keys))
-              == null) {
+          JsonObject event = JsonObject.parseObject(data);
+          gateways.recordTimestamp(event.findString("timestamp"));
+          if (pendingRecords.getAndSet(ApiJson.decodeRecords(event, keys)) == null) {
             events.offerSnapshot(HttpSubscription.this::deliverSnapshot);
           }
           retryCount = 0;
