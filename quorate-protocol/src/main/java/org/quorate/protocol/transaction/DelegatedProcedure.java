@@ -65,6 +65,9 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
   /** The refusal of a call that this class has ended for another cause than its procedure's. */
   private @Nullable TransactionResult failure;
 
+  /** Whether a read has returned under locks, so that the decision owners store the member's ID. */
+  private boolean hasLockedReceipt;
+
   private final ResultDetails details = new ResultDetails();
   private Timer earlyTimer = Timer.NONE;
   private Timer failureTimer = Timer.NONE;
@@ -152,7 +155,7 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
 
   private void startExecution(TransactionContext transaction) {
     cacheRequest.cancel();
-    Execution started = new Execution(transaction);
+    Execution started = new Execution(transaction, /* isFirst= */ execution == null);
     execution = started;
     Definition known = confirmed != null ? confirmed : cache.findLatest(procedureCall.name());
     if (known != null) {
@@ -205,6 +208,10 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
   private void handleEvent(CallEvent event) {
     if (event instanceof CallEvent.ReadOrder order) {
       requireNonNull(execution).hasValidatedReads = order.isValidated();
+      hasLockedReceipt |=
+          execution.isReading
+              && order.isValidated()
+              && requireNonNull(call).getOpenAttempt() != null;
     }
     details.handleEvent(event);
   }
@@ -216,7 +223,7 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
     listener.handleEnd();
     TransactionResult reported = requireNonNull(execution).explainResult(result);
     DelegationReply.Builder reply = DelegationCodec.encodeResult(reported, limit);
-    listener.handleReply(details.completeReply(reply));
+    listener.handleReply(details.completeReply(reply).setHasValidatedReads(hasLockedReceipt));
   }
 
   @Override
@@ -226,10 +233,7 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
     }
     boolean isAdmitted = values.admitReadValue(key, byteCount);
     if (values.sumBytes() > Limits.MAX_TRANSACTION_BYTES) {
-      String detail = "the reads exceed " + Limits.MAX_TRANSACTION_BYTES + " bytes";
-      failCall(
-          new FailedCondition(RefusalKind.FAILED_EXPRESSION, "reads", detail)
-              .createRefusal(step.getMemberId()));
+      execution.refuseLargeReads();
     } else if (!isAdmitted) {
       failCall(QUOTA_DETAIL);
     }
@@ -288,18 +292,41 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
   /** One run of the procedure. A conflict or a replaced definition starts another. */
   private final class Execution {
     private final TransactionContext transaction;
+    private final boolean isFirst;
     private @Nullable Definition definition;
     private Procedure.@Nullable Execution evaluation;
 
     /** Null until the last read has returned. */
     private @Nullable ProcedureStep lastStep;
 
+    private boolean isReading;
     private boolean isSubmitted;
     private boolean isDeclined;
     private boolean hasValidatedReads;
+    private boolean hasLargeReads;
 
-    Execution(TransactionContext transaction) {
+    Execution(TransactionContext transaction, boolean isFirst) {
       this.transaction = transaction;
+      this.isFirst = isFirst;
+    }
+
+    /**
+     * Declines the call if the current definition alone exceeds the limit. Otherwise the member
+     * starts another call, which has no values of an earlier execution.
+     */
+    private void refuseLargeReads() {
+      if (hasLargeReads) {
+        return;
+      }
+      hasLargeReads = true;
+      String detail = "the reads exceed " + Limits.MAX_TRANSACTION_BYTES + " bytes";
+      fetchDefinition(
+          current ->
+              failCall(
+                  isFirst && current.source().equals(requireNonNull(definition).source())
+                      ? new FailedCondition(RefusalKind.FAILED_EXPRESSION, "reads", detail)
+                          .createRefusal(step.getMemberId())
+                      : new TransactionResult.Unknown(step.getMemberId())));
     }
 
     private void start(Definition started) {
@@ -325,6 +352,7 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
 
     private void evaluateStep(Map<String, VersionedValue> records) {
       ProcedureStep next = requireNonNull(evaluation).evaluateStep(records);
+      isReading = next instanceof ProcedureStep.Read;
       if (next instanceof ProcedureStep.Read read) {
         transaction.declareWrites(read.declaredKeys());
         Credits.findAmounts(read.knownWrites()).forEach(transaction::declareCredit);

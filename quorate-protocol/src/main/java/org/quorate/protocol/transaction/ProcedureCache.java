@@ -71,7 +71,22 @@ public final class ProcedureCache {
       callback.accept(entry.definition());
       return Timer.NONE;
     }
-    return joinFetch(name, callback);
+    if (!fetches.containsKey(name)) {
+      return joinFetch(name, callback);
+    }
+    // The running read began before this call, so it may miss a first publication.
+    Timer[] request = {Timer.NONE};
+    request[0] =
+        joinFetch(
+            name,
+            definition -> {
+              if (definition != null && definition.source().isEmpty()) {
+                request[0] = joinFetch(name, callback);
+              } else {
+                callback.accept(definition);
+              }
+            });
+    return () -> request[0].cancel();
   }
 
   private Timer joinFetch(String name, Consumer<@Nullable Definition> callback) {

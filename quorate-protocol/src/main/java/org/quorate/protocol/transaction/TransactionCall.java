@@ -403,7 +403,8 @@ final class TransactionCall implements Attempt.Listener {
       finishCall(refusal != null ? refusal : new TransactionResult.Committed(id));
     } else if (outcome.hasReceiptAborted()) {
       recordCommitTimestamp(outcome.getReceiptTimestamp());
-      if (outcome.getReceiptAborted()) {
+      if (outcome.getReceiptAborted()
+          && !delegation.matchesProcedureCall(outcome.getReceiptFingerprint())) {
         finishCall(AbortedReceipts.createResult(id, outcome.getReceiptFingerprint(), refusal));
       } else {
         delegation.close();
@@ -432,7 +433,7 @@ final class TransactionCall implements Attempt.Listener {
   /** Reads the receipt from a quorum, because one owner may have missed its expiry by a revival. */
   private void confirmReceipt(AttemptOutcome outcome) {
     if (options.procedureCall() != null) {
-      // Only a snapshot shows a member the procedure's result.
+      // Only a snapshot shows a member the procedure's result or requirement.
       readFinalReceipt();
       return;
     }

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +116,86 @@ final class ProcedureScenarioTest extends ProcedureScenario {
     assertThat(repeated.requirement()).isEqualTo("taken");
     assertRefused(startCall(ada, id, createBooking(8)), RefusalReason.ABORTED);
     verifyUnbooked();
+  }
+
+  @Test
+  void storedRequirementReplacesOneThatNeedsNoRead() {
+    writeRecords(Map.of(SLOT, "bob"));
+    TransactionId id = ada.createPortableTransactionId();
+    assertThat(getRefusal(startCall(ada, id, BOOKING)).requirement()).isEqualTo("taken");
+    publishProcedure(SOURCE.replace("slot == null", "false").replace("taken", "closed"));
+    runSeconds(60);
+
+    assertThat(getRefusal(startCall(ada, id, BOOKING)).requirement()).isEqualTo("taken");
+  }
+
+  @Test
+  void idSettlesWithoutAReportIfMemberVanishesAfterItsFirstStep() {
+    prepareWideAreaMember();
+    dropMessages(matchStep(Kind.COMMIT));
+    Call call = startCall(ada, BOOKING);
+    awaitMessage(matchStep(Kind.READ));
+    ada.crashAfterTask();
+    runSeconds(20);
+
+    assertThat(addClient().startPeekOutcome(call.id()).awaitResult()).isEqualTo(Outcome.ABORTED);
+    verifyUnbooked();
+  }
+
+  @Test
+  void callAfterFirstPublicationIgnoresAnEarlierRead() {
+    SimulatedClient operator = addClient();
+    ProcedureCall ping = new ProcedureCall("ping", Map.of());
+    dropMessages(matchStep(Kind.OPEN).and(sent -> !sent.recipient().equals(nodeA.getHost())));
+    MessageRule replies =
+        holdMessages(
+            sent -> sent.recipient().equals(nodeA.getHost()) && sent.message().hasReadReply());
+    startCall(operator, ping);
+    awaitMatches(replies, 2);
+    publishProcedure("{\"name\": \"ping\"}");
+
+    Call call = startCall(operator, ping);
+    cluster.runFor(Duration.ofMillis(50));
+    replies.release();
+
+    assertCommitted(call);
+  }
+
+  /** The definitions read records 0 to {@code oldCount - 1}, and then records 3 to 5. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void readLimitIgnoresAReplacedDefinition(int oldCount) {
+    SimulatedClient operator = addClient();
+    ProcedureCall scan = new ProcedureCall("scan", Map.of());
+    for (int index = 0; index < 6; index++) {
+      writeRecords(Map.of("large/" + index, "x".repeat(250_000)));
+    }
+    dropMessages(matchStep(Kind.OPEN).and(sent -> !sent.recipient().equals(nodeA.getHost())));
+    publishProcedure(createScanSource(0, oldCount));
+    startCall(operator, scan).awaitResult();
+    publishProcedure(createScanSource(3, 6));
+    runSeconds(60);
+    // The outdated definition reads its records before the current one arrives.
+    MessageRule reads =
+        holdMessages(
+            sent ->
+                sent.message().getReadRequest().getEntriesList().stream()
+                    .anyMatch(
+                        entry ->
+                            entry.getKey().toStringUtf8().startsWith(ProcedureCall.KEY_PREFIX)));
+
+    Call call = startCall(operator, scan);
+    cluster.runFor(Duration.ofMillis(500));
+    reads.release();
+
+    assertCommitted(call);
+  }
+
+  private static String createScanSource(int startIndex, int endIndex) {
+    String read = "{\"name\": \"r%1$d\", \"key\": \"'large/%1$d'\", \"as\": \"text\"}";
+    return IntStream.range(startIndex, endIndex)
+        .mapToObj(index -> read.formatted(index))
+        .collect(Collectors.joining(", ", "{\"name\": \"scan\", \"reads\": [", "]}"));
   }
 
   /** After a decline, the rivals in the queue read snapshots. */
