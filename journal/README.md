@@ -29,6 +29,7 @@ Each file records one design decision: the problem, every option with its number
 - [Busy records in release 0.3.0](release-busy-records.md)
 - [The change feed](change-feed.md)
 - [Early delegation](early-delegation.md)
+- [Procedures](procedures.md)
 - [Containing a regional failure](failure-containment.md)
 - [Freeing the records of a commit whose other shard is lost](renunciation.md)
 - [Grants without values](grant-values.md)

@@ -63,6 +63,7 @@ class ArchitectureTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .withImportOption(location -> !location.contains("-tests.jar"))
             .withImportOption(location -> !location.contains("/org/quorate/example/"))
+            .withImportOption(location -> !location.contains("/org/quorate/shaded/"))
             .importPackages("org.quorate");
   }
 

@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,10 @@ final class ExpressionCompiler {
 
   /** The product of the lengths in one call of {@code contains}, whose worst case is quadratic. */
   private static final long MAX_SEARCH_COST = 1 << 24;
+
+  /** CEL parses a duration in quadratic time, so its text must not come from a record. */
+  private static final Pattern COMPUTED_DURATION =
+      Pattern.compile("\\bduration\\s*\\((?!\\s*('[^']*'|\"[^\"]*\")\\s*\\))");
 
   /** CEL's keywords, and the names of its types. */
   private static final ImmutableSet<String> RESERVED_NAMES =
@@ -160,6 +165,10 @@ final class ExpressionCompiler {
       Set<String> variables = new HashSet<>();
       for (CelReference reference : tree.getReferenceMap().values()) {
         variables.add(reference.name());
+        field.checkValue(
+            !reference.overloadIds().contains("string_to_duration")
+                || !COMPUTED_DURATION.matcher(field.getString()).find(),
+            "duration needs a literal, such as '24h'");
       }
       variables.retainAll(typesByName.keySet());
       return new Expression(

@@ -28,6 +28,7 @@ final class ProcedureParserTest {
           "result": "1 +"                                                    | in result: column 4 of the expression
           "result": "1.5"                                                    | got double
           "result": "subject.matches('a')"                                   | undeclared reference to 'matches'
+          "result": "duration(subject).getSeconds()"                         | duration needs a literal
           "result": "[1].all(x, x > 0)"                                      | undeclared reference
           "require": [{"name": "a b", "condition": "true"}]                  | in require[0].name: the name of a requirement
           "reads": [{"name": "a", "key": "a", "as": "text"}]                 | undeclared reference to 'a'

@@ -167,6 +167,7 @@ public final class DelegationService {
   private static boolean followsReceiptLock(DelegationReply reply) {
     return reply.getHoldsLocks()
         || reply.getHasValidatedReads()
+        || reply.getHasLockedReceipt()
         || reply.getState() == State.COMMITTED;
   }
 

@@ -208,10 +208,7 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
   private void handleEvent(CallEvent event) {
     if (event instanceof CallEvent.ReadOrder order) {
       requireNonNull(execution).hasValidatedReads = order.isValidated();
-      hasLockedReceipt |=
-          execution.isReading
-              && order.isValidated()
-              && requireNonNull(call).getOpenAttempt() != null;
+      hasLockedReceipt |= execution.isReading && requireNonNull(call).getOpenAttempt() != null;
     }
     details.handleEvent(event);
   }
@@ -223,7 +220,7 @@ public final class DelegatedProcedure implements DelegatedSteps, RemoteFunction,
     listener.handleEnd();
     TransactionResult reported = requireNonNull(execution).explainResult(result);
     DelegationReply.Builder reply = DelegationCodec.encodeResult(reported, limit);
-    listener.handleReply(details.completeReply(reply).setHasValidatedReads(hasLockedReceipt));
+    listener.handleReply(details.completeReply(reply).setHasLockedReceipt(hasLockedReceipt));
   }
 
   @Override

@@ -23,6 +23,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.procedure.ProcedureRegistry;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.DelegationRequest.Kind;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -136,8 +137,16 @@ final class ProcedureScenarioTest extends ProcedureScenario {
     Call call = startCall(ada, BOOKING);
     awaitMessage(matchStep(Kind.READ));
     ada.crashAfterTask();
-    runSeconds(20);
+    runSeconds(2);
+    List<Envelope> reads =
+        watchMessages(
+            sent ->
+                sent.message().getReadRequest().getEntriesList().stream()
+                    .anyMatch(entry -> Keys.isReceiptKey(entry.getKey())));
+    runSeconds(10);
 
+    assertThat(reads).isEmpty();
+    runSeconds(8);
     assertThat(addClient().startPeekOutcome(call.id()).awaitResult()).isEqualTo(Outcome.ABORTED);
     verifyUnbooked();
   }
