@@ -21,7 +21,7 @@ class RetentionSweepScenarioTest extends Scenario {
   private static final int NODE_COUNT = 15;
 
   @ParameterizedTest
-  @ValueSource(doubles = {0, 0.3, 0.6, 0.99})
+  @ValueSource(doubles = {0, 0.2, 0.7, 0.99})
   void noShardDeletesWhileOneHasNotAnswered(double keySpaceFraction) {
     startCluster(NODE_COUNT, createExpiringSettings());
     long position = (long) (keySpaceFraction * Shards.POSITION_LIMIT);
