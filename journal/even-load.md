@@ -43,3 +43,40 @@ The study's third rule, a choice by the history of sessions, is not built. Its o
 
 Every shard asked every shard in turn. Now the first shard asks all, 32 at a time, and installs its second watermark even if it has nothing to delete. The others ask only that shard.
 They already accepted its watermark as the proof, so `Retention.tla` is unchanged. The study's tree was rejected: each level needs a handoff, and 1,024 shards that ask every 20 minutes are no load.
+
+## Measurements
+
+All are simulated, with seed 1 and one run each. Latencies are p50 / p99 in seconds.
+
+`standard` on 60 nodes with 100,000 records, 800 clients and no churn, for 30 s with `--install-routes`. "Before" is 52571f98.
+
+| `--cpu-slowdown`; bookings/s | Build | Committed | Latency | Fullest node against the mean |
+|---|---|---|---|---|
+| 150 for 30% of the nodes, else 30; 30 | Before | 63.7%, and 5 violations | 2.58 / infinite | |
+| | **After** | **100%** | 0.88 / 1.31 | 1.14 among the 42 fast ones |
+| 30; 80 | Before | 94.8% | 2.41 / infinite | 1.34 |
+| | After | 93.5% | 1.06 / infinite | 1.08 |
+| | After, with the later admission rules | 97.3%, with 18% idle | 2.58 / infinite | 1.08 |
+
+Wrong guess: that an even share would end the refusals. Alone it halved the median and refused slightly more. In most intervals of 5 s the busiest node still had 98% or more, with a mean of 76 to 89%,
+so equal parts of the key space are not equal loads for 30 s. The rule for saturated nodes needs 2 minutes, and only scenarios have exercised it.
+
+`growth` with 170,000 records, 1,000 clients, 100 bookings/s, `cold_fraction = 0.2` and `prepared = false`, for 20 s after 20 s. Every booking committed, with no violation.
+The status and the export are those of a new client on the idle network afterwards.
+
+| Nodes | Build | Booking | Route lookups; all DHT queries, for a booking | `status` | Export |
+|---|---|---|---|---|---|
+| 5,000 | fff348e9 | 1.59 / 3.05 | 454 queries | Wrong | 350 s |
+| 5,000 | 1,024 shards, and the wider export | 1.28 / 2.30 | 9.2; 161 | 8.0 s | 26 s |
+| 40,000 | The same | 1.28 / 2.39 | 6.5; 494 | 8.0 s | 26 s |
+| 5,000 | Nodes also ask those that hold the map | 1.29 / 2.35 | 4.8; 97 | | |
+
+The run of 40,000 nodes took an hour of one core and a heap of 42 GB. Its 7,168 owners had one shard each, and an idle node sent 95 B/s.
+The queries include the upkeep of the DHT and the joins of the churn, which follow the nodes and not the bookings: at 40,000 nodes the quietest 5 s had 70,000 queries, and the busiest 468,000.
+The export moved 102 MB. It misses its target of 20 s, and its phases were not timed.
+
+## The prototype's four failed bookings
+
+The study's prototype of fewer shards committed 212 of 216 bookings under an accelerated `day`. A repetition failed the same number, with no lost quorum.
+Each was the call of a client that had never reached a node, 25 to 37 minutes into a run whose median session lasts 12, and that got no network time within 20 s.
+Such a client knows only the nodes of its invite, so placement had no part in it.
