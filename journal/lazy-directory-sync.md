@@ -41,6 +41,12 @@ The check also relies on the clock: it misses a restore that sets no times, afte
 **Gain.** As different nodes of one network of 14 under C1, on an ext4 without a journal: 187 to 195 ms/s against 202 and 203, or **6%**. The log's thread took 37 against 47.
 The bytes that `/proc` counts for the process did not change, since they exclude the directory's blocks.
 
+On one journaled ext4, 14 nodes wrote 441 kB to the device for a booking of `standard`, with 14.5 cache flushes. At fff348e9 they wrote 679 kB, with 23.5.
+That is one run of 40 s each, at f2a3435e, and includes the staged commit.
+
 **Wrong guess:** that a modification time before the recorded one also shows a change. `fdatasync` does not write the times, so a power cut leaves old ones.
 
-**Tests.** `DataDirectoryTest.recognizesRestoreAfterPowerCutHasUndoneRenamesOfBusyStore` and `BatchFileTest`. They undo the renames by hand; no test cuts the power.
+**Tests.** `DataDirectoryTest.recognizesRestoreAfterPowerCutHasUndoneRenamesOfBusyStore` and `BatchFileTest`. They undo the renames by hand.
+
+Three images of a loop device under 7 paused nodes stood in for power cuts, with 15 busy stores among the 21. None then counted as restored or suspect, nor did any after a kill.
+All 21 counted as restored after `cp -a` of a backup from 0.4 s earlier. The log's growth had committed a later name by then, so only the tests reach the case of equal names.
