@@ -8,6 +8,22 @@ The target is half of fff348e9's time, and latency outranks it. **It is missed.*
 Unless a row says otherwise, variants ran once, as [different nodes of one network](node-cpu.md#method) on 4 cores of a loaded machine.
 *Fourteen* is `standard` on 14 nodes under C1, at about 3 bookings/s for each. *Seven* is 7 nodes with 70 bookings/s of 2 records.
 
+## Result
+
+`bench --profile standard --scale 0.05 --warm-up 20s --duration 30s --init-argument=--eligibility-delay=10s`, seeds 1 to 3, in turn on 32 cores, with no violation.
+The later commit also has the staged commit and other changes of the protocol. Its cores waited 12 to 74 s for the host, and the earlier one's 2 to 10 s.
+
+| 50 nodes, C1, ext4 without a journal | fff348e9 | e40931da | Ratio of the medians; target |
+|---|---|---|---|
+| Node CPU for a booking, ms | 74.9, 69.8, 72.8 | 62.4, 65.3, 64.3 | **0.88**; 0.5 |
+| Written to the device for a booking, kB | 701, 721, 743 | 568, 617, 592 | **0.82**; 0.7 |
+| Highest resident memory, MiB | 125, 125, 125 | 176, 188, 180 | |
+| p50, ms | 1,113, 1,109, 1,120 | 926, 928, 929 | |
+| p99, ms | 2,248, 2,283, 2,375 | 1,729, 1,686, 1,682 | |
+
+On a journaled file system, 14 nodes wrote [0.65 times as much](lazy-directory-sync.md). Without a journal, the bytes that do not depend on the batches remain: in Fourteen,
+a node wrote 1,260 kB/s with batches of 16 ms and 980 with 64 ms. By calculation, most are the [checkpoints' pages](store-cost.md#not-built), which SQLite writes twice.
+
 ## Half of the time is paid for each batch
 
 Each batch starts with cold caches, and has two syncs and about seven thread wake-ups. CPU time is without the compilers.
