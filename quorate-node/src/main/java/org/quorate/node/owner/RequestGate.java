@@ -200,6 +200,7 @@ public final class RequestGate {
     // Owners read and forward values to repair each other. They lock records only as delegates.
     boolean isRepair =
         !message.hasLockRequest()
+            && !message.getReadRequest().getNeedsOpenShard()
             && Iterables.any(
                 replica.getOwners(), owner -> owner.publicKey().equals(sender.publicKey()));
     boolean isExempt =

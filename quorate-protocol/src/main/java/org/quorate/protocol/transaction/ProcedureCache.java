@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -127,8 +128,14 @@ public final class ProcedureCache {
 
     private void start() {
       context.countEvent("procedure_reads");
-      SnapshotRead.fetchRecord(
-          context, Keys.encodeKey(ProcedureCall.KEY_PREFIX + name), this::handleRecord);
+      ByteString key = Keys.encodeKey(ProcedureCall.KEY_PREFIX + name);
+      SnapshotRead read =
+          new SnapshotRead(
+              context,
+              ImmutableList.of(key),
+              records -> handleRecord(records == null ? null : records.get(key)));
+      read.requireOpenShard();
+      read.start();
     }
 
     private void handleRecord(@Nullable Record record) {

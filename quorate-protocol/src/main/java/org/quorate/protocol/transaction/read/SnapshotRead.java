@@ -104,6 +104,7 @@ public final class SnapshotRead {
   private final Map<ByteString, Integer> omittedBytesByKey = new HashMap<>();
 
   private Admission admission;
+  private boolean needsOpenShard;
   private int maxValueBytes = Integer.MAX_VALUE;
   private BiPredicate<ByteString, Integer> valueAdmission = (key, byteCount) -> true;
 
@@ -134,6 +135,11 @@ public final class SnapshotRead {
             records -> callback.accept(records == null ? null : records.get(key)));
     read.start();
     return read;
+  }
+
+  /** Makes a closed shard refuse this read, although the reader may be one of its owners. */
+  public void requireOpenShard() {
+    needsOpenShard = true;
   }
 
   /** Makes the read end with no records in place of downloading over {@code byteCount} in all. */
@@ -380,6 +386,7 @@ public final class SnapshotRead {
           ReadRequest.newBuilder()
               .setTimestamp(timestamp)
               .setUsesHistory(followsLocks)
+              .setNeedsOpenShard(needsOpenShard)
               .setStalenessMillis(stalenessMillis);
       for (Target<ReadReply.Entry> target : owned) {
         request.addEntries(
