@@ -82,3 +82,26 @@ outcome of every lock that held one of its keys, although most owners answer as 
 **Not solved:** a default snapshot has two rounds of 14 datagrams, and one in four repeats because a
 popular key changes meanwhile. Those repetitions are its tail, against a target of 1.8. Validating at five
 of seven owners would save about a tenth of the datagrams and need more retransmissions. It was not built.
+
+## Real processes
+
+One run each, with 7 nodes and the clients on 4 cores of a shared machine, and no violation. That
+machine cannot run `fee-account` at its 100 bookings a second, which is therefore only simulated.
+
+| `bench` | Committed | Bookings | Reads |
+|---|---|---|---|
+| `fee-account --rate 30`, 30,000 records | 100% | 1.17 / 3.10 | 4.7 / 7.8 |
+| `fee-account-stale`, the same | 100% | 1.11 / 2.02 | 0.33 / 0.46 |
+| `read-heavy`, 5% idle, load generator 7 s late | 94% | 2.96 / failed | 10.8 / failed |
+
+Two runs at 100 a second under a load average above 100 committed 36% with default reads, and 82% with stale ones.
+
+Medians of 9 calls in ms, on an idle cluster of 3 nodes with the delays of `standard`. The command's
+figures are medians of 3 with the start of its JVM. It and TypeScript used another cluster than Java, with other delays.
+
+| | Snapshot of 2 keys | Stale | Stale sum of 1,024 stripes |
+|---|---|---|---|
+| Java | 400 | 201 | 346 |
+| Java over HTTP | 445 | 242 | 386 |
+| TypeScript | 236 | 126 | 383 |
+| Command | 1,003 | 923 | 1,670 |
