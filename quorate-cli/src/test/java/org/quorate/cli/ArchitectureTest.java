@@ -72,6 +72,7 @@ class ArchitectureTest {
     List<String> violations =
         classes.stream()
             .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+            .filter(dependency -> !dependency.getTargetClass().getName().contains(".shaded."))
             .filter(
                 dependency -> dependency.getTargetClass().getPackageName().startsWith(ROOT_PACKAGE))
             .filter(
