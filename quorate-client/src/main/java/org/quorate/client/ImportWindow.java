@@ -1,97 +1,122 @@
 package org.quorate.client;
 
-import com.google.common.collect.Iterables;
-import org.quorate.protocol.Peer;
-import org.quorate.protocol.routing.ShardRoute;
-import org.quorate.protocol.rpc.PeerContext;
-import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.RouteRequest;
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.quorate.transport.QueueDetector;
 
 /**
  * How many batches an import may have in flight. An import has dozens of connections, whose
  * congestion windows together would displace other traffic, so it shrinks while its link has a
- * queue.
+ * queue. Thread-safe.
  */
 final class ImportWindow {
-  private static final double MIN_BATCH_COUNT = 0.25;
-  private static final double MAX_BATCH_COUNT = 32;
-  private static final long PROBE_INTERVAL_MILLIS = 50;
-  private static final long PROBE_TIMEOUT_MILLIS = 2_000;
+  static final double MIN_BATCH_COUNT = 0.25;
+  static final int BASE_CEILING = 32;
+  static final int MAX_CEILING = 128;
+
+  /** A slower batch lowers the ceiling, because the probes do not show a queue at a disk. */
+  static final long MAX_BATCH_MILLIS = 2_000;
+
   private static final int PROBES_PER_ROUND = 4;
-
-  /** Has no term for jitter, which the import's own bursts would inflate. */
   private static final long MAX_QUEUE_DELAY_MILLIS = 30;
-
-  /** The first of several replies shows the local link's delay, and not that of a busy node. */
-  private static final int PROBED_NODE_COUNT = 3;
+  private static final double JITTER_FACTOR = 4;
 
   private final QueueDetector detector = new QueueDetector();
-  private volatile double batchCount = 8;
-  private volatile boolean isClosed;
+
+  /** The import's own bursts look like jitter, and would hide the queue that they cause. */
+  private final JitterEstimate idleJitter = new JitterEstimate();
+
+  /** Bounds {@link #idleJitter}, which gets no sample while the window is above 1. */
+  private final JitterEstimate recentJitter = new JitterEstimate();
+
+  private double batchCount = 8;
+  private int ceiling = BASE_CEILING;
+  private int runningCount;
   private long sampleCount;
   private long roundMinMillis = Long.MAX_VALUE;
 
-  /** Starts probing through {@code connection}. */
-  ImportWindow(ClientConnection connection) {
-    var unused =
-        connection.startOperation(
-            false,
-            (session, callback) -> {
-              sendProbes(session.getContext());
-              callback.accept(true);
-            });
-  }
-
   /** Returns the limit. Below 1 it is the part of the time for which one batch may be in flight. */
-  double getBatchCount() {
+  synchronized double getBatchCount() {
     return batchCount;
   }
 
-  void close() {
-    isClosed = true;
+  /** Returns whether no batch is in flight. */
+  synchronized boolean isIdle() {
+    return runningCount == 0;
   }
 
-  private void sendProbes(PeerContext context) {
-    if (isClosed) {
-      return;
-    }
-    context.schedule(PROBE_INTERVAL_MILLIS, () -> sendProbes(context));
-    ShardRoute route = context.routes().findRoute(0);
-    if (route == null) {
-      context.resolver().resolveRoute(0, 0, () -> {});
-      return;
-    }
-    long startMillis = context.getMonotonicMillis();
-    long requestId =
-        context
-            .requester()
-            .registerHandler(
-                (sender, reply) -> {
-                  context.requester().unregisterHandler(reply.getRequestId());
-                  addSample(startMillis, context.getMonotonicMillis());
-                });
-    context.schedule(PROBE_TIMEOUT_MILLIS, () -> context.requester().unregisterHandler(requestId));
-    for (Peer owner : Iterables.limit(route.owners(), PROBED_NODE_COUNT)) {
-      context.send(
-          owner,
-          Message.newBuilder()
-              .setRequestId(requestId)
-              .setRouteRequest(RouteRequest.getDefaultInstance()));
+  /** Runs {@code batch} on this thread, and records its duration. */
+  <T> T runBatch(Supplier<T> batch) {
+    long startNanos = System.nanoTime();
+    startBatch();
+    try {
+      return batch.get();
+    } finally {
+      finishBatch(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     }
   }
 
-  private void addSample(long startMillis, long nowMillis) {
-    detector.addSample(nowMillis - startMillis, nowMillis);
-    roundMinMillis = Math.min(roundMinMillis, nowMillis - startMillis);
+  synchronized void startBatch() {
+    runningCount++;
+  }
+
+  synchronized void finishBatch(long durationMillis) {
+    runningCount--;
+    int step = durationMillis > MAX_BATCH_MILLIS ? -1 : 1;
+    ceiling = Ints.constrainToRange(ceiling + step, BASE_CEILING, MAX_CEILING);
+  }
+
+  /** Adds the round trip of a probe. If it {@code wasIdle}, no batch has delayed it. */
+  synchronized void addSample(long rttMillis, long nowMillis, boolean wasIdle) {
+    detector.addSample(rttMillis, nowMillis);
+    recentJitter.addSample(rttMillis);
+    if (wasIdle) {
+      idleJitter.addSample(rttMillis);
+    } else {
+      idleJitter.endSeries();
+    }
+    roundMinMillis = Math.min(roundMinMillis, rttMillis);
     if (++sampleCount % PROBES_PER_ROUND == 0) {
-      double next =
-          batchCount
-              * (detector.computeQueueDelayMillis(roundMinMillis) > MAX_QUEUE_DELAY_MILLIS
-                  ? 0.5
-                  : 1.25);
-      batchCount = Math.max(MIN_BATCH_COUNT, Math.min(next, MAX_BATCH_COUNT));
+      double jitterMillis = Math.min(idleJitter.meanMillis, recentJitter.meanMillis);
+      boolean hasQueue =
+          detector.computeQueueDelayMillis(roundMinMillis)
+              > MAX_QUEUE_DELAY_MILLIS + JITTER_FACTOR * jitterMillis;
+      batchCount =
+          Doubles.constrainToRange(batchCount * (hasQueue ? 0.5 : 1.25), MIN_BATCH_COUNT, ceiling);
       roundMinMillis = Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * The mean distance of a round trip from the interval between its two neighbors. A queue that
+   * grows or drains adds nothing to it.
+   */
+  private static final class JitterEstimate {
+    private static final int MAX_AVERAGED_COUNT = 32;
+
+    private double meanMillis;
+    private int averagedCount;
+    private long seriesLength;
+    private long firstMillis;
+    private long middleMillis;
+
+    void addSample(long rttMillis) {
+      if (++seriesLength >= 3) {
+        long distanceMillis =
+            Math.max(
+                middleMillis - Math.max(firstMillis, rttMillis),
+                Math.min(firstMillis, rttMillis) - middleMillis);
+        averagedCount = Math.min(averagedCount + 1, MAX_AVERAGED_COUNT);
+        meanMillis += (Math.max(distanceMillis, 0) - meanMillis) / averagedCount;
+      }
+      firstMillis = middleMillis;
+      middleMillis = rttMillis;
+    }
+
+    void endSeries() {
+      seriesLength = 0;
     }
   }
 }

@@ -140,6 +140,7 @@ final class RecordImporter {
   private final DeletionMatcher deletions = new DeletionMatcher();
   private final DeletionMarkers markers = new DeletionMarkers();
   private final ImportReader reader = new ImportReader();
+  private final ImportWindow limit = new ImportWindow();
   private long pendingBytes;
   private long batchCount;
   private ImportCounts counts = ImportCounts.ZERO;
@@ -192,7 +193,7 @@ final class RecordImporter {
   ImportCounts importRecords(
       Iterable<Map.Entry<String, VersionedValue>> input,
       OperatorCalls.IgnoredRecordListener ignoredRecordListener) {
-    ImportWindow limit = new ImportWindow(connection);
+    ImportProbes probes = new ImportProbes(connection, limit);
     try {
       ImportSelection selection = new ImportSelection(input, exports, this::scanPrefix);
       MarkerFilter markerFilter = new MarkerFilter(selection.iterateRecordsOfMarkerNetworks());
@@ -201,29 +202,26 @@ final class RecordImporter {
           selection.iteratePrefixDeletions(),
           DeletionMarkers.Deletion::computeMarkerKey,
           deletion -> deletion.key().length(),
-          limit,
           (client, batch) -> commitUncounted(client, () -> markers.readMarkers(client, batch)));
       runItemBatches(
           selection.iterateSupersededRecords(),
-          limit,
           (client, batch) -> commitUncounted(client, () -> findMergedOrphans(client, batch)));
       Iterator<Map.Entry<String, VersionedValue>> records =
           selection.iterateRecords(ignoredRecordListener);
       while (records.hasNext()) {
-        runItemBatches(deletions.deferDeletions(records), limit, this::importBatch);
+        runItemBatches(deletions.deferDeletions(records), this::importBatch);
         if (deletions.hasDeletions()) {
           runItemBatches(
               deletions
                   .matchDeletions(
                       selectWorker(), timeoutMillis, markerFilter, ignoredRecordListener)
                   .iterator(),
-              limit,
               this::importBatch);
         }
       }
       return counts;
     } finally {
-      limit.close();
+      probes.close();
       // After a failure, the listener still learns about every batch that committed.
       for (PendingBatch batch : pendingBatches) {
         reportResult(batch.result().exceptionally(failure -> BatchResult.EMPTY).join());
@@ -242,7 +240,6 @@ final class RecordImporter {
 
   private void runItemBatches(
       Iterator<Map.Entry<String, VersionedValue>> records,
-      ImportWindow limit,
       BiFunction<QuorateClient, List<Item>, BatchResult> task) {
     runBatches(
         Iterators.transform(
@@ -251,7 +248,6 @@ final class RecordImporter {
                 new Item(record.getKey(), record.getValue(), precedesFloors, exportTimestamp)),
         Item::key,
         Item::getSize,
-        limit,
         task);
   }
 
@@ -259,7 +255,6 @@ final class RecordImporter {
       Iterator<T> items,
       Function<T, String> getKey,
       ToIntFunction<T> getSize,
-      ImportWindow limit,
       BiFunction<QuorateClient, List<T>, BatchResult> task) {
     while (items.hasNext()) {
       List<List<T>> batches =
@@ -276,7 +271,7 @@ final class RecordImporter {
         pendingBytes += byteCount;
         pendingBatches.add(
             new PendingBatch(
-                AsyncCalls.supplyInBackground(() -> task.apply(worker, batch)), byteCount));
+                AsyncCalls.supplyInBackground(() -> limit.runBatch(() -> task.apply(worker, batch))), byteCount));
       }
     }
     waitForBatches(0);
