@@ -1,5 +1,12 @@
 package org.quorate.client;
 
+import org.quorate.protocol.wire.Record;
+import com.google.common.collect.ImmutableList;
+import java.util.stream.LongStream;
+import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.Collection;
+import java.util.Arrays;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -20,77 +27,108 @@ import org.quorate.protocol.Partitions;
 /**
  * Finds the rows of an import's hashed deletions. A key in a partition has another position in each
  * {@link KeyLayout}, which its hash does not reveal, and any export may have {@link
- * OrphanTombstones}. The deletions therefore wait for a scan of the network, which finds their
+ * OrphanTombstones}. The deletions therefore wait for one scan of the network, which finds their
  * records by the SHA-256 part.
  */
-final class DeletionMatcher {
-  /** About 40 MB of heap for each scan. */
-  private static final int MAX_DEFERRED_COUNT = 131_072;
+final class DeletionMatcher implements AutoCloseable {
+  /** Exports the store. */
+  interface StoreScanner {
+    /** The arguments are those of {@link OrphanMerger}. */
+    void scanStore(
+        BiConsumer<String, VersionedValue> consumer, BiConsumer<String, String> orphanListener);
+  }
 
+  private final RecordSpool deferredDeletions = new RecordSpool();
+  private final LongStream.Builder deferredHashes = LongStream.builder();
+
+  /** The orphans of the latest bucket of deletions. */
   private final Map<String, String> orphanKeysByKey = new HashMap<>();
-  private final Map<ByteString, Map.Entry<String, VersionedValue>> deletionsByHash =
-      new LinkedHashMap<>();
 
-  /** Returns the next records of {@code input}, whose keys differ, until too many are deferred. */
+  /** Returns the records of {@code input}, whose keys differ, and defers its hashed deletions. */
   Iterator<Map.Entry<String, VersionedValue>> deferDeletions(
       Iterator<Map.Entry<String, VersionedValue>> input) {
     return new AbstractIterator<>() {
       @Override
       protected Map.@Nullable Entry<String, VersionedValue> computeNext() {
-        while (input.hasNext() && deletionsByHash.size() < MAX_DEFERRED_COUNT) {
+        while (input.hasNext()) {
           Map.Entry<String, VersionedValue> record = input.next();
           if (!HashedKeys.isHashedKey(record.getKey())) {
             return record;
           }
-          deletionsByHash.put(computeHash(record.getKey()), record);
+          deferredDeletions.addRecord(record.getKey(), record.getValue());
+          deferredHashes.add(ImportSelection.computeShortHash(record.getKey()));
         }
         return endOfData();
       }
     };
   }
 
-  boolean hasDeletions() {
-    return !deletionsByHash.isEmpty();
-  }
-
   /**
-   * Removes the deferred deletions, and returns them under the keys that {@code client} exports.
-   * Passes the markers that {@code markers} ignores to {@code listener} instead.
+   * Passes the deferred deletions to {@code importer} in buckets, under the keys that {@code
+   * scanner} reports. Passes the markers that {@code markers} ignores to {@code listener} instead.
    */
-  List<Map.Entry<String, VersionedValue>> matchDeletions(
-      QuorateClient client,
-      long timeoutMillis,
+  void matchDeletions(
+      StoreScanner scanner,
       MarkerFilter markers,
-      OperatorCalls.IgnoredRecordListener listener) {
-    orphanKeysByKey.clear();
-    // A key names its record in every snapshot, so a restart of the export discards nothing.
-    RecordExporter.exportWithRestarts(
-        client.getConnection(),
-        ExportOptions.DEFAULT,
-        timeoutMillis,
-        (key, stored) -> {
-          markers.addStoredRecord(key, stored);
-          deletionsByHash.computeIfPresent(
-              computeHash(key), (hash, deletion) -> Maps.immutableEntry(key, deletion.getValue()));
-        },
-        this::matchOrphan,
-        () -> {});
-    List<Map.Entry<String, VersionedValue>> deletions = new ArrayList<>();
-    for (Map.Entry<String, VersionedValue> deletion : deletionsByHash.values()) {
-      if (markers.isIgnored(deletion.getKey())) {
-        listener.handleIgnoredRecord(deletion.getKey(), /* isRepeated= */ false);
-      } else {
-        deletions.add(deletion);
-      }
+      OperatorCalls.IgnoredRecordListener listener,
+      Consumer<List<Map.Entry<String, VersionedValue>>> importer) {
+    if (deferredDeletions.getRowCount() == 0) {
+      return;
     }
-    deletionsByHash.clear();
-    return deletions;
+    long[] sortedHashes = deferredHashes.build().sorted().toArray();
+    try (RecordSpool storedKeys = deferredDeletions.createPart()) {
+      // A row's value is the key of its orphan, if it has one.
+      BiConsumer<String, String> addKey =
+          (key, orphanKey) -> {
+            if (Arrays.binarySearch(sortedHashes, ImportSelection.computeShortHash(key)) >= 0) {
+              storedKeys.addRow(
+                  Record.newBuilder()
+                      .setKey(Keys.encodeKey(key))
+                      .setValue(Keys.encodeKey(orphanKey))
+                      .build());
+            }
+          };
+      scanner.scanStore(
+          (key, stored) -> {
+            markers.addStoredRecord(key, stored);
+            addKey.accept(key, "");
+          },
+          addKey);
+      HashBuckets.processBuckets(
+          ImmutableList.of(deferredDeletions, storedKeys),
+          HashBuckets.MAX_ROW_COUNT,
+          parts -> {
+            List<Map.Entry<String, VersionedValue>> deletions = new ArrayList<>();
+            for (Map.Entry<String, VersionedValue> deletion : matchBucket(parts.get(0), parts.get(1))) {
+              if (markers.isIgnored(deletion.getKey())) {
+                listener.handleIgnoredRecord(deletion.getKey(), /* isRepeated= */ false);
+              } else {
+                deletions.add(deletion);
+              }
+            }
+            importer.accept(deletions);
+          });
+    }
   }
 
-  private void matchOrphan(String key, String orphanKey) {
-    if (deletionsByHash.containsKey(computeHash(key))) {
-      orphanKeysByKey.put(key, orphanKey);
-    }
+  private Collection<Map.Entry<String, VersionedValue>> matchBucket(
+      RecordSpool deletions, RecordSpool storedKeys) {
+    orphanKeysByKey.clear();
+    Map<ByteString, Map.Entry<String, VersionedValue>> deletionsByHash = new LinkedHashMap<>();
+    deletions
+        .iterateRecords()
+        .forEachRemaining(record -> deletionsByHash.put(computeHash(record.getKey()), record));
+    storedKeys.replayRows(
+        row -> {
+          String key = Keys.decodeKey(row.getKey());
+          if (row.getValue().isEmpty()) {
+            deletionsByHash.computeIfPresent(
+                computeHash(key), (hash, deletion) -> Maps.immutableEntry(key, deletion.getValue()));
+          } else if (deletionsByHash.containsKey(computeHash(key))) {
+            orphanKeysByKey.put(key, Keys.decodeKey(row.getValue()));
+          }
+        });
+    return deletionsByHash.values();
   }
 
   /**
@@ -105,6 +143,11 @@ final class DeletionMatcher {
             .hashKey(key);
     // A key with one position in both layouts, such as a partition's name, has only its own row.
     return orphanKey.equals(layout.hashKey(key)) ? null : orphanKey;
+  }
+
+  @Override
+  public void close() {
+    deferredDeletions.close();
   }
 
   private static ByteString computeHash(String key) {

@@ -256,7 +256,7 @@ final class ImportSelection {
     return Keys.computeKeyHash(Keys.encodeKey(key));
   }
 
-  private static long computeShortHash(String key) {
+  static long computeShortHash(String key) {
     return computeHash(key).asReadOnlyByteBuffer().getLong();
   }
 

@@ -1,5 +1,6 @@
 package org.quorate.client;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
@@ -19,16 +20,12 @@ import org.quorate.protocol.wire.Record;
  * Deletions and keys with {@code /~/} are therefore deferred until every tombstone is read.
  */
 final class OrphanMerger implements AutoCloseable {
-  /** About 40 MB of heap. */
-  private static final int TOMBSTONES_PER_PASS = 131_072;
-
   private final BiConsumer<String, VersionedValue> consumer;
   private final BiConsumer<String, String> orphanListener;
   private final RecordSpool tombstones = new RecordSpool();
   private final RecordSpool liveRecords = new RecordSpool();
   private final RecordSpool omittedKeys = new RecordSpool();
   private final RecordSpool deletions = new RecordSpool();
-  private long tombstoneCount;
   private long recordCount;
 
   /** {@code orphanListener} gets each exported key that has an orphan, and the orphan's key. */
@@ -48,7 +45,6 @@ final class OrphanMerger implements AutoCloseable {
       List<ByteString> pageOmittedKeys) {
     pageOmittedKeys.forEach(key -> omittedKeys.addRow(Record.newBuilder().setKey(key).build()));
     pageTombstones.forEach(tombstones::addRow);
-    tombstoneCount += pageTombstones.size();
     records.forEach(
         (key, value) -> {
           if (!value.isPresent()) {
@@ -63,26 +59,21 @@ final class OrphanMerger implements AutoCloseable {
 
   /** Passes the deferred records to the consumer, and returns the export's record count. */
   long finishExport() {
-    long passCount = tombstoneCount / TOMBSTONES_PER_PASS + 1;
-    for (long passIndex = 0; passIndex < passCount; passIndex++) {
-      runPass(passIndex, passCount);
-    }
+    HashBuckets.processBuckets(
+        ImmutableList.of(tombstones, omittedKeys, liveRecords, deletions),
+        HashBuckets.MAX_ROW_COUNT,
+        parts -> mergeBucket(parts.get(0), parts.get(1), parts.get(2), parts.get(3)));
     return recordCount;
   }
 
-  private void runPass(long passIndex, long passCount) {
+  private void mergeBucket(
+      RecordSpool tombstonePart, RecordSpool omittedPart, RecordSpool livePart, RecordSpool deletionPart) {
     ListMultimap<ByteString, Record> tombstonesByHash = ArrayListMultimap.create();
-    replayRows(tombstones, passIndex, passCount, tombstonesByHash::put);
-    replayRows(omittedKeys, passIndex, passCount, (hash, row) -> tombstonesByHash.removeAll(hash));
+    replayRows(tombstonePart, tombstonesByHash::put);
+    replayRows(omittedPart, (hash, row) -> tombstonesByHash.removeAll(hash));
+    replayRows(livePart, (hash, row) -> mergeRow(row, tombstonesByHash.removeAll(hash)));
     replayRows(
-        liveRecords,
-        passIndex,
-        passCount,
-        (hash, row) -> mergeRow(row, tombstonesByHash.removeAll(hash)));
-    replayRows(
-        deletions,
-        passIndex,
-        passCount,
+        deletionPart,
         (hash, row) -> {
           List<Record> candidates = tombstonesByHash.get(hash);
           if (!candidates.isEmpty()
@@ -94,15 +85,8 @@ final class OrphanMerger implements AutoCloseable {
         });
   }
 
-  private static void replayRows(
-      RecordSpool spool, long passIndex, long passCount, BiConsumer<ByteString, Record> listener) {
-    spool.replayRows(
-        row -> {
-          ByteString hash = Keys.computeKeyHash(row.getKey());
-          if (Math.floorMod(hash.asReadOnlyByteBuffer().getLong(), passCount) == passIndex) {
-            listener.accept(hash, row);
-          }
-        });
+  private static void replayRows(RecordSpool spool, BiConsumer<ByteString, Record> listener) {
+    spool.replayRows(row -> listener.accept(Keys.computeKeyHash(row.getKey()), row));
   }
 
   private void mergeRow(Record row, List<Record> keyTombstones) {

@@ -1,5 +1,6 @@
 package org.quorate.client;
 
+import java.util.function.BiConsumer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -206,19 +207,13 @@ final class RecordImporter {
       runItemBatches(
           selection.iterateSupersededRecords(),
           (client, batch) -> commitUncounted(client, () -> findMergedOrphans(client, batch)));
-      Iterator<Map.Entry<String, VersionedValue>> records =
-          selection.iterateRecords(ignoredRecordListener);
-      while (records.hasNext()) {
-        runItemBatches(deletions.deferDeletions(records), this::importBatch);
-        if (deletions.hasDeletions()) {
-          runItemBatches(
-              deletions
-                  .matchDeletions(
-                      selectWorker(), timeoutMillis, markerFilter, ignoredRecordListener)
-                  .iterator(),
-              this::importBatch);
-        }
-      }
+      runItemBatches(
+          deletions.deferDeletions(selection.iterateRecords(ignoredRecordListener)), this::importBatch);
+      deletions.matchDeletions(
+          this::scanStore,
+          markerFilter,
+          ignoredRecordListener,
+          bucket -> runItemBatches(bucket.iterator(), this::importBatch));
       return counts;
     } finally {
       probes.close();
@@ -227,7 +222,15 @@ final class RecordImporter {
         reportResult(batch.result().exceptionally(failure -> BatchResult.EMPTY).join());
       }
       workers.forEach(QuorateClient::close);
+      deletions.close();
     }
+  }
+
+  private void scanStore(
+      BiConsumer<String, VersionedValue> consumer, BiConsumer<String, String> orphanListener) {
+    // A key names its record in every snapshot, so a restart of the export discards nothing.
+    RecordExporter.exportWithRestarts(
+        selectWorker().getConnection(), ExportOptions.DEFAULT, timeoutMillis, consumer, orphanListener, () -> {});
   }
 
   private void scanPrefix(String prefix, Consumer<String> keyConsumer) {

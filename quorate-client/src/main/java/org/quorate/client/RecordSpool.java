@@ -24,10 +24,30 @@ import org.quorate.protocol.wire.Record;
 /** Holds the records of an export or an import: in memory, and then in a temporary file. */
 final class RecordSpool implements AutoCloseable {
   private static final int MAX_MEMORY_BYTES = 4 << 20;
+  private static final int MAX_PART_MEMORY_BYTES = 64 << 10;
 
-  private final FileBackedOutputStream storage = new FileBackedOutputStream(MAX_MEMORY_BYTES);
+  private final FileBackedOutputStream storage;
   private final Closer inputs = Closer.create();
-  private OutputStream output = new BufferedOutputStream(storage);
+  private OutputStream output;
+  private long rowCount;
+
+  RecordSpool() {
+    this(MAX_MEMORY_BYTES);
+  }
+
+  private RecordSpool(int maxMemoryBytes) {
+    storage = new FileBackedOutputStream(maxMemoryBytes);
+    output = new BufferedOutputStream(storage);
+  }
+
+  /** Returns an empty spool that needs little memory, to be one of many. */
+  RecordSpool createPart() {
+    return new RecordSpool(MAX_PART_MEMORY_BYTES);
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
 
   void addRecord(String key, VersionedValue value) {
     Record.Builder record =
@@ -40,6 +60,7 @@ final class RecordSpool implements AutoCloseable {
   }
 
   void addRow(Record row) {
+    rowCount++;
     try {
       row.writeDelimitedTo(output);
     } catch (IOException exception) {
@@ -86,6 +107,7 @@ final class RecordSpool implements AutoCloseable {
   }
 
   void discardRecords() {
+    rowCount = 0;
     output = new BufferedOutputStream(storage);
     try {
       inputs.close();

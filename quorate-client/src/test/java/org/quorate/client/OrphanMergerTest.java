@@ -13,7 +13,7 @@ import org.quorate.protocol.wire.Record;
 
 class OrphanMergerTest {
   @Test
-  void mergesEveryOrphanInSeveralPasses() {
+  void mergesEveryOrphanInSeveralBuckets() {
     Map<String, VersionedValue> expected = new HashMap<>();
     Map<String, VersionedValue> exported = new HashMap<>();
     try (OrphanMerger merger = new OrphanMerger(exported::put, (key, orphanKey) -> {})) {
