@@ -20,10 +20,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
+import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.json.JsonForms;
 import org.quorate.gateway.json.RecordLineWriter;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -61,6 +63,13 @@ final class ExportCommand extends ClientCommand {
       names = "--allow-partial",
       description = "Leave out, and name, the shards that stay unavailable for --timeout.")
   private boolean allowsPartial;
+
+  @Mixin private TemporaryDirectoryOption temporaryDirectory;
+
+  @Override
+  ClientOptions createOptions() {
+    return super.createOptions().withTemporaryDirectory(temporaryDirectory.selectDirectory(file));
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -113,7 +122,8 @@ final class ExportCommand extends ClientCommand {
   /** Standard output cannot be rewound when the export starts over, so a file comes first. */
   private ExportSummary writeStandardOutput(QuorateClient client, ExportOptions options)
       throws IOException {
-    Path spool = Files.createTempFile("quorate-export", ".jsonl");
+    Path spool =
+        Files.createTempFile(temporaryDirectory.selectDirectory(file), "quorate-export", ".jsonl");
     try (FileChannel channel = FileChannel.open(spool, READ, WRITE, DELETE_ON_CLOSE)) {
       ExportSummary summary = writeExport(client, options, channel);
       Channels.newReader(channel.position(0), UTF_8).transferTo(getOutput());

@@ -4,17 +4,20 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.quorate.api.ForbiddenException;
+import org.quorate.client.ClientOptions;
 import org.quorate.client.ImportCounts;
 import org.quorate.client.ImportMode;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.json.JsonForms;
+import org.quorate.protocol.files.TemporaryFile;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -64,6 +67,13 @@ final class ImportCommand extends ClientCommand {
   private long redrawNanos = System.nanoTime();
   private volatile ImportCounts counts = ImportCounts.ZERO;
 
+  @Mixin private TemporaryDirectoryOption temporaryDirectory;
+
+  @Override
+  ClientOptions createOptions() {
+    return super.createOptions().withTemporaryDirectory(temporaryDirectory.selectDirectory(file));
+  }
+
   @Override
   public Integer call() throws IOException {
     checkArgument(
@@ -71,17 +81,12 @@ final class ImportCommand extends ClientCommand {
     return runWithClient(
         client -> {
           if (Files.isRegularFile(file) && !isStandardInput()) {
-            return importFile(client, file);
+            return importFile(client, Files.size(file), () -> ImportFile.openFile(file));
           }
           // The input is read several times, which a pipe does not allow.
-          Path copy = Files.createTempFile("quorate-import", ".jsonl");
-          copy.toFile().deleteOnExit();
           try (InputStream input = isStandardInput() ? System.in : ImportFile.openFile(file);
-              OutputStream output = Files.newOutputStream(copy)) {
-            input.transferTo(output);
-            return importFile(client, copy);
-          } finally {
-            Files.deleteIfExists(copy);
+              TemporaryFile copy = new TemporaryFile(temporaryDirectory.selectDirectory(file))) {
+            return importFile(client, input.transferTo(copy), copy::openInput);
           }
         });
   }
@@ -90,10 +95,11 @@ final class ImportCommand extends ClientCommand {
     return file.toString().equals("-");
   }
 
-  private int importFile(QuorateClient client, Path path) throws IOException {
+  private int importFile(QuorateClient client, long byteCount, Supplier<InputStream> opener)
+      throws IOException {
     checkArgument(
-        Files.size(path) > 0, "the input is empty; even the export of an empty store has 2 lines");
-    try (ImportFile input = new ImportFile(path)) {
+        byteCount > 0, "the input is empty; even the export of an empty store has 2 lines");
+    try (ImportFile input = new ImportFile(opener)) {
       return importRecords(client, input);
     }
   }

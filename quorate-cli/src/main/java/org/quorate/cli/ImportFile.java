@@ -9,25 +9,26 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.VersionedValue;
 import org.quorate.gateway.json.RecordLineReader;
 
 /** A checked input of {@code import}. Each iteration reads the file again. */
 final class ImportFile implements Iterable<Map.Entry<String, VersionedValue>>, Closeable {
-  private final Path path;
+  private final Supplier<InputStream> opener;
   private final Closer streams = Closer.create();
   private final RecordLineReader checkedLines;
   private RecordLineReader latestLines;
 
   /**
-   * Reads the whole file.
+   * Reads the whole file, which {@code opener} opens at its start.
    *
    * @throws IllegalArgumentException if a line is invalid
    */
-  ImportFile(Path path) throws IOException {
-    this.path = path;
-    try (InputStream input = openFile(path)) {
+  ImportFile(Supplier<InputStream> opener) throws IOException {
+    this.opener = opener;
+    try (InputStream input = opener.get()) {
       checkedLines = new RecordLineReader(input);
       checkedLines.forEachRemaining(record -> {});
     } catch (IllegalArgumentException exception) {
@@ -73,7 +74,7 @@ final class ImportFile implements Iterable<Map.Entry<String, VersionedValue>>, C
 
   @Override
   public Iterator<Map.Entry<String, VersionedValue>> iterator() {
-    latestLines = new RecordLineReader(streams.register(openFile(path)));
+    latestLines = new RecordLineReader(streams.register(opener.get()));
     return latestLines;
   }
 

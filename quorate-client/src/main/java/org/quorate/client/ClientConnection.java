@@ -77,6 +77,7 @@ final class ClientConnection {
       Interner<ShardRoute> routes) {}
 
   private final Invite invite;
+  private final Path temporaryDirectory;
   private final ClientInstrumentation instrumentation;
   private final EventLoop loop;
   private final boolean ownsLoop;
@@ -126,6 +127,7 @@ final class ClientConnection {
       throws IOException {
     this.invite = invite;
     this.instrumentation = instrumentation;
+    temporaryDirectory = options.temporaryDirectory();
     Path stateDirectory = options.stateDirectory();
     routeFile = stateDirectory == null ? null : new RouteFile(stateDirectory, invite);
     List<Route> savedRoutes =
@@ -447,6 +449,10 @@ final class ClientConnection {
   private void failOperations(RuntimeException error) {
     new ArrayList<>(closeTasks.keySet()).forEach(future -> future.completeExceptionally(error));
     closeTasks.clear();
+  }
+
+  Path getTemporaryDirectory() {
+    return temporaryDirectory;
   }
 
   /** Keeps overloaded owners and closed shards from rejecting the calls of this connection. */

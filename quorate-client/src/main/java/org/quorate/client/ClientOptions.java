@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param localAddress the IP address that the socket binds, or null for every address
  * @param timingListener see {@link #withTimingListener}; null by default
  * @param usesStagedCommits see {@link #withStagedCommits}; true by default
+ * @param temporaryDirectory where imports and exports buffer records; {@code java.io.tmpdir} by
+ *     default
  */
 public record ClientOptions(
     Duration timeout,
@@ -27,10 +30,19 @@ public record ClientOptions(
     boolean usesOutbox,
     @Nullable InetAddress localAddress,
     @Nullable Consumer<TransactionTimings> timingListener,
-    boolean usesStagedCommits) {
+    boolean usesStagedCommits,
+    Path temporaryDirectory) {
   /** The options of {@link QuorateClient#connect(org.quorate.api.Invite)}. */
   public static final ClientOptions DEFAULT =
-      new ClientOptions(Duration.ofSeconds(20), 256, null, true, null, null, true);
+      new ClientOptions(
+          Duration.ofSeconds(20),
+          256,
+          null,
+          true,
+          null,
+          null,
+          true,
+          Paths.get(System.getProperty("java.io.tmpdir")));
 
   /**
    * Validates the options.
@@ -55,7 +67,8 @@ public record ClientOptions(
         usesOutbox,
         localAddress,
         timingListener,
-        usesStagedCommits);
+        usesStagedCommits,
+        temporaryDirectory);
   }
 
   /** Returns a copy with another limit on asynchronous calls. */
@@ -67,7 +80,8 @@ public record ClientOptions(
         usesOutbox,
         localAddress,
         timingListener,
-        usesStagedCommits);
+        usesStagedCommits,
+        temporaryDirectory);
   }
 
   /** Returns a copy that keeps its state in {@code stateDirectory}, which is created if needed. */
@@ -79,7 +93,8 @@ public record ClientOptions(
         usesOutbox,
         localAddress,
         timingListener,
-        usesStagedCommits);
+        usesStagedCommits,
+        temporaryDirectory);
   }
 
   /**
@@ -94,7 +109,21 @@ public record ClientOptions(
         usesOutbox,
         localAddress,
         timingListener,
-        usesStagedCommits);
+        usesStagedCommits,
+        temporaryDirectory);
+  }
+
+  /** Returns a copy whose imports and exports buffer records in {@code temporaryDirectory}. */
+  public ClientOptions withTemporaryDirectory(Path temporaryDirectory) {
+    return new ClientOptions(
+        timeout,
+        maxAsyncCallCount,
+        stateDirectory,
+        usesOutbox,
+        localAddress,
+        timingListener,
+        usesStagedCommits,
+        temporaryDirectory);
   }
 
   /** Returns a copy with or without the outbox. */
@@ -106,7 +135,8 @@ public record ClientOptions(
         usesOutbox,
         localAddress,
         timingListener,
-        usesStagedCommits);
+        usesStagedCommits,
+        temporaryDirectory);
   }
 
   /**
@@ -122,7 +152,8 @@ public record ClientOptions(
         usesOutbox,
         localAddress,
         timingListener,
-        usesStagedCommits);
+        usesStagedCommits,
+        temporaryDirectory);
   }
 
   /**
@@ -136,6 +167,7 @@ public record ClientOptions(
         usesOutbox,
         localAddress,
         timingListener,
-        usesStagedCommits);
+        usesStagedCommits,
+        temporaryDirectory);
   }
 }

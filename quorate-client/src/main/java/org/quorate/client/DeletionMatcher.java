@@ -1,28 +1,28 @@
 package org.quorate.client;
 
-import org.quorate.protocol.wire.Record;
-import com.google.common.collect.ImmutableList;
-import java.util.stream.LongStream;
-import java.util.function.Consumer;
-import java.util.function.BiConsumer;
-import java.util.Collection;
-import java.util.Arrays;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.api.ExportOptions;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Partitions;
+import org.quorate.protocol.wire.Record;
 
 /**
  * Finds the rows of an import's hashed deletions. A key in a partition has another position in each
@@ -33,16 +33,20 @@ import org.quorate.protocol.Partitions;
 final class DeletionMatcher implements AutoCloseable {
   /** Exports the store. */
   interface StoreScanner {
-    /** The arguments are those of {@link OrphanMerger}. */
+    /** Passes each record, and each orphan, as {@link OrphanMerger} does. */
     void scanStore(
         BiConsumer<String, VersionedValue> consumer, BiConsumer<String, String> orphanListener);
   }
 
-  private final RecordSpool deferredDeletions = new RecordSpool();
+  private final RecordSpool deferredDeletions;
   private final LongStream.Builder deferredHashes = LongStream.builder();
 
   /** The orphans of the latest bucket of deletions. */
   private final Map<String, String> orphanKeysByKey = new HashMap<>();
+
+  DeletionMatcher(Path temporaryDirectory) {
+    deferredDeletions = new RecordSpool(temporaryDirectory);
+  }
 
   /** Returns the records of {@code input}, whose keys differ, and defers its hashed deletions. */
   Iterator<Map.Entry<String, VersionedValue>> deferDeletions(
@@ -99,7 +103,8 @@ final class DeletionMatcher implements AutoCloseable {
           HashBuckets.MAX_ROW_COUNT,
           parts -> {
             List<Map.Entry<String, VersionedValue>> deletions = new ArrayList<>();
-            for (Map.Entry<String, VersionedValue> deletion : matchBucket(parts.get(0), parts.get(1))) {
+            for (Map.Entry<String, VersionedValue> deletion :
+                matchBucket(parts.get(0), parts.get(1))) {
               if (markers.isIgnored(deletion.getKey())) {
                 listener.handleIgnoredRecord(deletion.getKey(), /* isRepeated= */ false);
               } else {
@@ -123,7 +128,8 @@ final class DeletionMatcher implements AutoCloseable {
           String key = Keys.decodeKey(row.getKey());
           if (row.getValue().isEmpty()) {
             deletionsByHash.computeIfPresent(
-                computeHash(key), (hash, deletion) -> Maps.immutableEntry(key, deletion.getValue()));
+                computeHash(key),
+                (hash, deletion) -> Maps.immutableEntry(key, deletion.getValue()));
           } else if (deletionsByHash.containsKey(computeHash(key))) {
             orphanKeysByKey.put(key, Keys.decodeKey(row.getValue()));
           }

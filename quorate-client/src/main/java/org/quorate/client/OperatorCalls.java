@@ -99,7 +99,7 @@ public final class OperatorCalls {
 
   /**
    * Like {@link QuorateClient#importRecords(java.util.Iterator, List, ImportMode, Consumer,
-   * Consumer)}, but iterates {@code records} several times and needs no temporary file.
+   * Consumer)}, but iterates {@code records} several times in place of copying them.
    */
   public ImportCounts importRecords(
       Iterable<Map.Entry<String, VersionedValue>> records,

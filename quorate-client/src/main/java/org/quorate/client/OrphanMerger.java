@@ -1,9 +1,10 @@
 package org.quorate.client;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -22,17 +23,23 @@ import org.quorate.protocol.wire.Record;
 final class OrphanMerger implements AutoCloseable {
   private final BiConsumer<String, VersionedValue> consumer;
   private final BiConsumer<String, String> orphanListener;
-  private final RecordSpool tombstones = new RecordSpool();
-  private final RecordSpool liveRecords = new RecordSpool();
-  private final RecordSpool omittedKeys = new RecordSpool();
-  private final RecordSpool deletions = new RecordSpool();
+  private final RecordSpool tombstones;
+  private final RecordSpool liveRecords;
+  private final RecordSpool omittedKeys;
+  private final RecordSpool deletions;
   private long recordCount;
 
   /** {@code orphanListener} gets each exported key that has an orphan, and the orphan's key. */
   OrphanMerger(
-      BiConsumer<String, VersionedValue> consumer, BiConsumer<String, String> orphanListener) {
+      BiConsumer<String, VersionedValue> consumer,
+      BiConsumer<String, String> orphanListener,
+      Path temporaryDirectory) {
     this.consumer = consumer;
     this.orphanListener = orphanListener;
+    tombstones = new RecordSpool(temporaryDirectory);
+    liveRecords = new RecordSpool(temporaryDirectory);
+    omittedKeys = new RecordSpool(temporaryDirectory);
+    deletions = new RecordSpool(temporaryDirectory);
   }
 
   /**
@@ -67,7 +74,10 @@ final class OrphanMerger implements AutoCloseable {
   }
 
   private void mergeBucket(
-      RecordSpool tombstonePart, RecordSpool omittedPart, RecordSpool livePart, RecordSpool deletionPart) {
+      RecordSpool tombstonePart,
+      RecordSpool omittedPart,
+      RecordSpool livePart,
+      RecordSpool deletionPart) {
     ListMultimap<ByteString, Record> tombstonesByHash = ArrayListMultimap.create();
     replayRows(tombstonePart, tombstonesByHash::put);
     replayRows(omittedPart, (hash, row) -> tombstonesByHash.removeAll(hash));

@@ -142,7 +142,7 @@ public final class QuorateClient extends TransportClient {
    */
   public ExportSummary exportRecords(
       ExportOptions exportOptions, BiConsumer<String, VersionedValue> consumer) {
-    try (RecordSpool spool = new RecordSpool()) {
+    try (RecordSpool spool = new RecordSpool(connection.getTemporaryDirectory())) {
       ExportSummary summary = exportRecords(exportOptions, spool::addRecord, spool::discardRecords);
       spool.replayRecords(consumer);
       return summary;
@@ -210,7 +210,7 @@ public final class QuorateClient extends TransportClient {
       Consumer<ImportCounts> progressListener,
       Consumer<String> skippedKeyListener) {
     RecordImporter importer = createImporter(exports, mode, progressListener, skippedKeyListener);
-    try (RecordSpool spool = new RecordSpool()) {
+    try (RecordSpool spool = new RecordSpool(connection.getTemporaryDirectory())) {
       records.forEachRemaining(
           record -> {
             Limits.checkImportedRecord(record.getKey(), record.getValue());
@@ -230,7 +230,8 @@ public final class QuorateClient extends TransportClient {
     ClientOptions workerOptions =
         ClientOptions.DEFAULT
             .withTimeout(getTimeout())
-            .withLocalAddress(getOptions().localAddress());
+            .withLocalAddress(getOptions().localAddress())
+            .withTemporaryDirectory(connection.getTemporaryDirectory());
     return new RecordImporter(
         connection, workerOptions, mode, exports, progressListener, skippedKeyListener);
   }

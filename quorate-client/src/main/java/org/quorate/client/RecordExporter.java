@@ -74,7 +74,8 @@ final class RecordExporter {
       Runnable onRestart) {
     for (int restartCount = 0; ; restartCount++) {
       RecordExporter exporter = new RecordExporter(connection, options);
-      try (OrphanMerger merger = new OrphanMerger(consumer, orphanListener)) {
+      try (OrphanMerger merger =
+          new OrphanMerger(consumer, orphanListener, connection.getTemporaryDirectory())) {
         return exporter.exportRecords(timeoutMillis, merger);
       } catch (UnavailableException exception) {
         if (!exporter.isSnapshotLost

@@ -1,6 +1,5 @@
 package org.quorate.client;
 
-import java.util.function.BiConsumer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -138,7 +138,7 @@ final class RecordImporter {
   private final Supplier<ImportReadiness> writeReadiness = Suppliers.memoize(this::prepareWrites);
   private final Supplier<ImportReadiness> skipReadiness =
       Suppliers.memoize(() -> runPreparation(ImportPreparation::checkForeignOutcomes));
-  private final DeletionMatcher deletions = new DeletionMatcher();
+  private final DeletionMatcher deletions;
   private final DeletionMarkers markers = new DeletionMarkers();
   private final ImportReader reader = new ImportReader();
   private final ImportWindow limit = new ImportWindow();
@@ -162,6 +162,7 @@ final class RecordImporter {
     this.workerOptions = workerOptions;
     this.timeoutMillis = workerOptions.timeout().toMillis();
     this.mode = mode;
+    deletions = new DeletionMatcher(connection.getTemporaryDirectory());
     this.exports = exports;
     String network = ExportOrigin.formatNetwork(connection.getInvite());
     ownExports =
@@ -208,7 +209,8 @@ final class RecordImporter {
           selection.iterateSupersededRecords(),
           (client, batch) -> commitUncounted(client, () -> findMergedOrphans(client, batch)));
       runItemBatches(
-          deletions.deferDeletions(selection.iterateRecords(ignoredRecordListener)), this::importBatch);
+          deletions.deferDeletions(selection.iterateRecords(ignoredRecordListener)),
+          this::importBatch);
       deletions.matchDeletions(
           this::scanStore,
           markerFilter,
@@ -230,7 +232,12 @@ final class RecordImporter {
       BiConsumer<String, VersionedValue> consumer, BiConsumer<String, String> orphanListener) {
     // A key names its record in every snapshot, so a restart of the export discards nothing.
     RecordExporter.exportWithRestarts(
-        selectWorker().getConnection(), ExportOptions.DEFAULT, timeoutMillis, consumer, orphanListener, () -> {});
+        selectWorker().getConnection(),
+        ExportOptions.DEFAULT,
+        timeoutMillis,
+        consumer,
+        orphanListener,
+        () -> {});
   }
 
   private void scanPrefix(String prefix, Consumer<String> keyConsumer) {
@@ -274,7 +281,9 @@ final class RecordImporter {
         pendingBytes += byteCount;
         pendingBatches.add(
             new PendingBatch(
-                AsyncCalls.supplyInBackground(() -> limit.runBatch(() -> task.apply(worker, batch))), byteCount));
+                AsyncCalls.supplyInBackground(
+                    () -> limit.runBatch(() -> task.apply(worker, batch))),
+                byteCount));
       }
     }
     waitForBatches(0);

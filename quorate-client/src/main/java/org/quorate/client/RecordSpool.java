@@ -3,14 +3,12 @@ package org.quorate.client;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
-import com.google.common.io.Closer;
-import com.google.common.io.FileBackedOutputStream;
 import com.google.protobuf.ByteString;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -19,30 +17,36 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.files.TemporaryFile;
 import org.quorate.protocol.wire.Record;
 
 /** Holds the records of an export or an import: in memory, and then in a temporary file. */
 final class RecordSpool implements AutoCloseable {
   private static final int MAX_MEMORY_BYTES = 4 << 20;
-  private static final int MAX_PART_MEMORY_BYTES = 64 << 10;
+  private static final int BUFFER_BYTES = 64 << 10;
 
-  private final FileBackedOutputStream storage;
-  private final Closer inputs = Closer.create();
-  private OutputStream output;
+  private final Path directory;
+  private final int maxMemoryBytes;
+
+  /** The rows that follow those in {@link #file}. */
+  private final ByteString.Output buffer = ByteString.newOutput();
+
+  private @Nullable TemporaryFile file;
   private long rowCount;
 
-  RecordSpool() {
-    this(MAX_MEMORY_BYTES);
+  /** Creates a spool whose file, if it needs one, is in {@code directory}. */
+  RecordSpool(Path directory) {
+    this(directory, MAX_MEMORY_BYTES);
   }
 
-  private RecordSpool(int maxMemoryBytes) {
-    storage = new FileBackedOutputStream(maxMemoryBytes);
-    output = new BufferedOutputStream(storage);
+  private RecordSpool(Path directory, int maxMemoryBytes) {
+    this.directory = directory;
+    this.maxMemoryBytes = maxMemoryBytes;
   }
 
   /** Returns an empty spool that needs little memory, to be one of many. */
   RecordSpool createPart() {
-    return new RecordSpool(MAX_PART_MEMORY_BYTES);
+    return new RecordSpool(directory, BUFFER_BYTES);
   }
 
   long getRowCount() {
@@ -62,7 +66,14 @@ final class RecordSpool implements AutoCloseable {
   void addRow(Record row) {
     rowCount++;
     try {
-      row.writeDelimitedTo(output);
+      row.writeDelimitedTo(buffer);
+      if (buffer.size() > (file == null ? maxMemoryBytes : BUFFER_BYTES)) {
+        if (file == null) {
+          file = new TemporaryFile(directory);
+        }
+        buffer.writeTo(file);
+        buffer.reset();
+      }
     } catch (IOException exception) {
       throw wrapException(exception);
     }
@@ -83,16 +94,10 @@ final class RecordSpool implements AutoCloseable {
         row -> Maps.immutableEntry(Keys.decodeKey(row.getKey()), Records.toVersionedValue(row)));
   }
 
-  /** Invalidates the previous iterator. */
   private Iterator<Record> iterateRows() {
-    InputStream input;
-    try {
-      output.flush();
-      inputs.close();
-      input = inputs.register(storage.asByteSource().openBufferedStream());
-    } catch (IOException exception) {
-      throw wrapException(exception);
-    }
+    InputStream buffered = buffer.toByteString().newInput();
+    InputStream input =
+        file == null ? buffered : new SequenceInputStream(file.openInput(), buffered);
     return new AbstractIterator<>() {
       @Override
       protected @Nullable Record computeNext() {
@@ -108,10 +113,12 @@ final class RecordSpool implements AutoCloseable {
 
   void discardRecords() {
     rowCount = 0;
-    output = new BufferedOutputStream(storage);
+    buffer.reset();
     try {
-      inputs.close();
-      storage.reset();
+      if (file != null) {
+        file.close();
+        file = null;
+      }
     } catch (IOException exception) {
       throw wrapException(exception);
     }
@@ -122,8 +129,8 @@ final class RecordSpool implements AutoCloseable {
     discardRecords();
   }
 
-  private static UncheckedIOException wrapException(IOException exception) {
+  private UncheckedIOException wrapException(IOException exception) {
     return new UncheckedIOException(
-        "cannot use a temporary file in java.io.tmpdir: " + exception, exception);
+        "cannot use a temporary file in " + directory + ": " + exception, exception);
   }
 }

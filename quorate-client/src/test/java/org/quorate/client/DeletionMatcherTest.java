@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.google.common.collect.Iterators;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.KeyLayout;
 
@@ -20,7 +22,7 @@ class DeletionMatcherTest {
   private static final VersionedValue DELETED = new VersionedValue(2, null);
 
   @Test
-  void matchesSeveralBucketsOfDeletionsWithOneScan() {
+  void matchesSeveralBucketsOfDeletionsWithOneScan(@TempDir Path directory) {
     List<String> keys =
         IntStream.rangeClosed(0, HashBuckets.MAX_ROW_COUNT).mapToObj(index -> "k" + index).toList();
     List<String> storedKeys = keys.subList(0, 1_000);
@@ -28,7 +30,7 @@ class DeletionMatcherTest {
     keys.stream().skip(storedKeys.size()).map(LAYOUT::hashKey).forEach(expectedKeys::add);
     AtomicInteger scanCount = new AtomicInteger();
 
-    try (DeletionMatcher matcher = new DeletionMatcher()) {
+    try (DeletionMatcher matcher = new DeletionMatcher(directory)) {
       assertThat(
               matcher.deferDeletions(
                   Iterators.transform(

@@ -2,21 +2,25 @@ package org.quorate.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.KeyLayout;
 
 class HashBucketsTest {
   private static final VersionedValue DELETED = new VersionedValue(2, null);
 
+  @TempDir private Path directory;
+
   @Test
   void passesRowsOfEachKeyOnceInOneBoundedBucket() {
     List<String> expectedKeys = new ArrayList<>();
     List<String> joinedKeys = new ArrayList<>();
-    try (RecordSpool hashed = new RecordSpool();
-        RecordSpool texts = new RecordSpool()) {
+    try (RecordSpool hashed = new RecordSpool(directory);
+        RecordSpool texts = new RecordSpool(directory)) {
       for (int index = 0; index < 5_000; index++) {
         String key = "item/~/" + index;
         expectedKeys.add(key);
@@ -42,7 +46,7 @@ class HashBucketsTest {
   @Test
   void passesTooManyRowsOfOneKeyTogether() {
     List<String> keys = new ArrayList<>();
-    try (RecordSpool spool = new RecordSpool()) {
+    try (RecordSpool spool = new RecordSpool(directory)) {
       spool.addRecord("a", DELETED);
       spool.addRecord("a", DELETED);
 

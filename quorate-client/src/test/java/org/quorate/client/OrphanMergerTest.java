@@ -2,10 +2,12 @@ package org.quorate.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
@@ -13,10 +15,10 @@ import org.quorate.protocol.wire.Record;
 
 class OrphanMergerTest {
   @Test
-  void mergesEveryOrphanInSeveralBuckets() {
+  void mergesEveryOrphanInSeveralBuckets(@TempDir Path directory) {
     Map<String, VersionedValue> expected = new HashMap<>();
     Map<String, VersionedValue> exported = new HashMap<>();
-    try (OrphanMerger merger = new OrphanMerger(exported::put, (key, orphanKey) -> {})) {
+    try (OrphanMerger merger = new OrphanMerger(exported::put, (key, orphanKey) -> {}, directory)) {
       for (int index = 0; index < 140_000; index++) {
         String key = "item/~/" + index;
         String orphanKey = KeyLayout.UNPARTITIONED.hashKey(key);
