@@ -3,13 +3,12 @@ package org.quorate.node.record;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
-import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
-import org.quorate.node.state.AttemptRange;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.PinnedRows;
 import org.quorate.protocol.BoundedMap;
@@ -34,7 +33,7 @@ import org.quorate.protocol.wire.ScanRequest;
 final class ExportService {
   private static final long MAX_LEASE_MILLIS = 300_000;
   private static final int MAX_VALIDATION_COUNT = 64;
-  private static final int MAX_PART_LOCK_BYTES = 192 * 1024;
+  private static final int MAX_TRACKED_SCAN_COUNT = 256;
 
   private final OwnerContext context;
   private final PinnedRows pins;
@@ -47,6 +46,10 @@ final class ExportService {
    * answers retransmissions and other ranges. A new replica brings rows that it does not cover.
    */
   private final Map<Long, Long> validatedTimestamps = new BoundedMap<>(MAX_VALIDATION_COUNT);
+
+  /** The request IDs of the running scans, whose retransmissions would repeat the work. */
+  private final Set<Long> runningScanIds =
+      Collections.newSetFromMap(new BoundedMap<>(MAX_TRACKED_SCAN_COUNT));
 
   ExportService(OwnerContext context, WriteBarriers barriers, LockHolders holders) {
     this.holders = holders;
@@ -93,38 +96,16 @@ final class ExportService {
         "positions [%s, %s) are outside the pinned range",
         request.getStart(),
         request.getEnd());
-    if (pin == null) {
-      sendPage(sender, message);
-    } else {
-      pins.preloadPage(request.getStart(), request.getEnd(), () -> sendPage(sender, message));
+    if (runningScanIds.add(message.getRequestId())) {
+      new PageScan(context, request, reply -> finishScan(sender, message, reply)).start();
     }
   }
 
-  private void sendPage(Peer sender, Message message) {
-    ScanRequest request = message.getScanRequest();
-    PinnedRows.Pin pin = pins.findPin(request.getPinId());
-    ScanReply.Builder reply = ScanReply.newBuilder().setPinLost(pin == null);
-    if (pin != null) {
-      if (!context.readMarks().isDurable(pin.timestamp())) {
-        return;
-      }
-      context.readMarks().raiseFloor(pin.timestamp());
-      context.peer().countEvent("export_pages");
-      PinnedRows.Page page = pins.readPage(pin, request.getStart(), request.getEnd());
-      long firstId = request.hasStartAttemptId() ? request.getStartAttemptId() : Long.MIN_VALUE;
-      AttemptRange attempts = AttemptRange.fitRows(page.rows(), firstId, MAX_PART_LOCK_BYTES);
-      reply.setEnd(page.end()).addAllRows(Iterables.transform(page.rows(), attempts::filterRow));
-      Long nextId = attempts.nextId();
-      if (nextId != null) {
-        reply.setNextAttemptId(nextId);
-      }
-      byte[] digest = Hashing.murmur3_128().hashBytes(reply.build().toByteArray()).asBytes();
-      reply.setDigest(ByteString.copyFrom(digest));
-      if (reply.getDigest().equals(request.getKnownDigest())) {
-        reply.clearRows();
-      }
+  private void finishScan(Peer sender, Message message, @Nullable ScanReply reply) {
+    runningScanIds.remove(message.getRequestId());
+    if (reply != null) {
+      context.peer().sendReply(sender, message, Message.newBuilder().setScanReply(reply));
     }
-    context.peer().sendReply(sender, message, Message.newBuilder().setScanReply(reply));
   }
 
   private void runStep(Peer sender, Message message, long leaseMillis) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
+import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
@@ -24,6 +25,18 @@ import org.quorate.protocol.wire.Record;
 /** Applies {@link ExportOptions} to a page. */
 final class ExportFilter {
   private ExportFilter() {}
+
+  /**
+   * Returns the prefix by which owners may filter their pages, or an empty one. An increment lists
+   * the deletions of all keys, so it needs each live row that overrides a stale tombstone.
+   */
+  static ByteString getOwnerPrefix(ExportOptions options) {
+    ByteString prefix = ByteString.copyFromUtf8(options.prefix());
+    // Half of a surrogate pair has no UTF-8 form.
+    return options.since() == null && prefix.toStringUtf8().equals(options.prefix())
+        ? prefix.substring(0, Math.min(prefix.size(), Limits.MAX_KEY_BYTES))
+        : ByteString.EMPTY;
+  }
 
   /** Returns the selected records by key, and the deleted ones by hashed key. */
   static Map<String, VersionedValue> selectRecords(

@@ -42,7 +42,10 @@ import org.quorate.protocol.wire.ScanRequest;
 final class PageRead {
   /** Receives the result of a read. */
   interface Listener {
-    /** Passes every record that exists from the start of the page up to {@code end}. */
+    /**
+     * Passes every record under the prefix that exists from the start of the page up to {@code
+     * end}. Records outside the prefix may be missing or stale.
+     */
     void handlePage(List<Record> records, long end);
 
     /** Returns whether the export goes on without the shard of {@code key}. */
@@ -82,6 +85,7 @@ final class PageRead {
   private final Map<ByteString, List<RecordLock>> locksByKey = new LinkedHashMap<>();
   private final Map<Long, Decision> decisionsByAttempt = new HashMap<>();
   private final Map<Long, OutcomeQuery> queriesByAttempt = new LinkedHashMap<>();
+  private ByteString keyPrefix;
   private long pageEnd;
   private int rescanCount;
   private long highestReplyEpoch;
@@ -94,12 +98,14 @@ final class PageRead {
       RangePin pin,
       long start,
       long end,
+      ByteString keyPrefix,
       long timeoutMillis,
       Listener listener) {
     this.context = context;
     this.pin = pin;
     this.start = start;
     this.end = end;
+    this.keyPrefix = keyPrefix;
     this.pageEnd = end;
     this.timeoutMillis = timeoutMillis;
     this.listener = listener;
@@ -128,7 +134,7 @@ final class PageRead {
     }
     askedOwners.add(owner);
     ScanRequest.Builder request =
-        ScanRequest.newBuilder().setPinId(pin.getRequest().getPinId()).setStart(start).setEnd(end);
+        ScanRequest.newBuilder().setPinId(pin.getRequest().getPinId()).setStart(start).setEnd(end).setKeyPrefix(keyPrefix);
     if (!replies.isEmpty()) {
       request.setEnd(replies.get(0).getEnd()).setKnownDigest(replies.get(0).getDigest());
     }
@@ -189,7 +195,7 @@ final class PageRead {
     if (replies.size() == pin.getQuorumSize()) {
       cancel();
       mergeReplies();
-      resolveLocks();
+      excludeUnnamedLocks();
     } else if (replies.size() == 1) {
       for (int index = 1; index < pin.getQuorumSize(); index++) {
         askNextOwner();
@@ -230,6 +236,32 @@ final class PageRead {
         }
       }
     }
+  }
+
+  /**
+   * Another owner may have filtered out a row that is locked under its hashed key, along with the
+   * lock's change or base. The page therefore ends before such a row, or is read with no filter.
+   */
+  private void excludeUnnamedLocks() {
+    long unnamedPosition = pageEnd;
+    for (ByteString key : locksByKey.keySet()) {
+      if (!keyPrefix.isEmpty() && Keys.isHashedKey(requireNonNull(recordsByKey.get(key)).getKey())) {
+        unnamedPosition = Math.min(unnamedPosition, context.routes().computePosition(key));
+      }
+    }
+    if (unnamedPosition <= start) {
+      context.countEvent("export_pages_unfiltered");
+      keyPrefix = ByteString.EMPTY;
+      restartScan();
+      return;
+    }
+    if (unnamedPosition < pageEnd) {
+      pageEnd = unnamedPosition;
+      recordsByKey.clear();
+      locksByKey.clear();
+      mergeReplies();
+    }
+    resolveLocks();
   }
 
   private void resolveLocks() {
@@ -411,6 +443,10 @@ final class PageRead {
     }
     context.countEvent("export_pages_rescanned");
     pin.demoteOwner(pin.getOwners().get(0));
+    restartScan();
+  }
+
+  private void restartScan() {
     askedOwners.clear();
     answeredOwners.clear();
     silentOwners.clear();

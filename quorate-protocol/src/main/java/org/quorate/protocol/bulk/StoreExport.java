@@ -53,7 +53,7 @@ public final class StoreExport {
     /**
      * Precedes each page with all its tombstones, also those that the options omit. Their versions
      * are distances from the floor. {@code omittedKeys} are the live keys with {@code /~/} that the
-     * options omit.
+     * options omit. With a prefix and no earlier export, both are exact only for keys under it.
      */
     default void handleTombstones(List<Record> tombstones, List<ByteString> omittedKeys) {}
 
@@ -86,6 +86,7 @@ public final class StoreExport {
   private final PeerContext context;
   private final long timeoutMillis;
   private final ExportOptions options;
+  private final ByteString ownerPrefix;
   private final @Nullable ExportBase base;
   private final Listener listener;
   private final Set<Long> missingRanges = new TreeSet<>();
@@ -117,6 +118,7 @@ public final class StoreExport {
   public StoreExport(
       ClientSession session, long timeoutMillis, ExportOptions options, Listener listener) {
     this.options = options;
+    this.ownerPrefix = ExportFilter.getOwnerPrefix(options);
     ExportSummary since = options.since();
     this.base = since == null ? null : new ExportBase(since);
     this.session = session;
@@ -259,8 +261,9 @@ public final class StoreExport {
 
   private void startScan() {
     List<RangePin> pins = rounds.get(0).getPins();
-    int sliceCount =
-        Integer.highestOneBit(Math.max(2 * PageWindow.MIN_PAGE_COUNT / pins.size(), 1));
+    // A filtered page can span a whole slice, so a second slice would add two round trips.
+    int totalCount = (ownerPrefix.isEmpty() ? 2 : 1) * PageWindow.MIN_PAGE_COUNT;
+    int sliceCount = Integer.highestOneBit(Math.max(totalCount / pins.size(), 1));
     for (int index = 0; index < sliceCount; index++) {
       for (RangePin pin : pins) {
         long start = Shards.getStart(pin.getRequest().getRange());
@@ -355,7 +358,8 @@ public final class StoreExport {
     SliceReader(Slice slice) {
       this.slice = slice;
       this.read =
-          new PageRead(context, slice.pin(), slice.start(), slice.end(), timeoutMillis, this);
+          new PageRead(
+              context, slice.pin(), slice.start(), slice.end(), ownerPrefix, timeoutMillis, this);
     }
 
     void start() {

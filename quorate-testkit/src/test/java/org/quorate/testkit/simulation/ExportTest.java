@@ -1,5 +1,6 @@
 package org.quorate.testkit.simulation;
 
+import org.quorate.api.ExportOptions;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +63,27 @@ class ExportTest {
 
     assertThat(transfers)
         .allMatch(transfer -> transfer.awaitResult() instanceof TransactionResult.Committed);
+    assertThat(exporter.getCounters().getCounts()).containsKey("export_pages_with_locks");
+    cluster.checkHistory();
+  }
+
+  @Test
+  void exportsPrefixAsOneSnapshotDuringTransfersAndCrashes() {
+    ExportOptions options = ExportOptions.DEFAULT.withPrefix("deposit/1");
+    List<String> keys = KEYS.stream().filter(key -> key.startsWith(options.prefix())).toList();
+    scheduleTransfer(/* intervalMillis= */ 10);
+    for (int index = 0; index < 9; index++) {
+      PendingResult<ExportResult> export = exporter.startExport(keys, () -> 50, options, summary -> {});
+      cluster.runFor(Duration.ofMillis(100));
+      if (index % 3 == 2) {
+        cluster.getNodes().get(index / 3).crash();
+      }
+      assertThat(export.awaitResult().problem()).isNull();
+      assertThat(keys).containsAll(export.awaitResult().records().keySet());
+    }
+    isLoadRunning = false;
+
+    transfers.forEach(PendingResult::awaitResult);
     assertThat(exporter.getCounters().getCounts()).containsKey("export_pages_with_locks");
     cluster.checkHistory();
   }
