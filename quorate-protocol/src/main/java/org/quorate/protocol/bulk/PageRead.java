@@ -8,6 +8,8 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -23,6 +25,7 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.ProbedCall;
+import org.quorate.protocol.rpc.SlowSources;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.transaction.read.CommittedRead;
@@ -128,13 +131,23 @@ final class PageRead {
   }
 
   private void askNextOwner() {
-    Peer owner = Iterables.find(pin.getOwners(), peer -> !askedOwners.contains(peer), null);
+    SlowSources slowSources = context.requester().getSlowSources();
+    List<Peer> owners = new ArrayList<>(pin.getOwners());
+    if (rescanCount == 0) {
+      // Rescans keep the pin's order, which rotates through all owners.
+      Collections.sort(owners, Comparator.comparing(slowSources::isSlow));
+    }
+    Peer owner = Iterables.find(owners, peer -> !askedOwners.contains(peer), null);
     if (owner == null) {
       return;
     }
     askedOwners.add(owner);
     ScanRequest.Builder request =
-        ScanRequest.newBuilder().setPinId(pin.getRequest().getPinId()).setStart(start).setEnd(end).setKeyPrefix(keyPrefix);
+        ScanRequest.newBuilder()
+            .setPinId(pin.getRequest().getPinId())
+            .setStart(start)
+            .setEnd(end)
+            .setKeyPrefix(keyPrefix);
     if (!replies.isEmpty()) {
       request.setEnd(replies.get(0).getEnd()).setKnownDigest(replies.get(0).getDigest());
     }
@@ -145,6 +158,7 @@ final class PageRead {
             () -> {
               if (!answeredOwners.contains(owner)) {
                 pin.demoteOwner(owner);
+                slowSources.markSlow(owner);
                 askNextOwner();
               }
             }));
@@ -245,7 +259,8 @@ final class PageRead {
   private void excludeUnnamedLocks() {
     long unnamedPosition = pageEnd;
     for (ByteString key : locksByKey.keySet()) {
-      if (!keyPrefix.isEmpty() && Keys.isHashedKey(requireNonNull(recordsByKey.get(key)).getKey())) {
+      if (!keyPrefix.isEmpty()
+          && Keys.isHashedKey(requireNonNull(recordsByKey.get(key)).getKey())) {
         unnamedPosition = Math.min(unnamedPosition, context.routes().computePosition(key));
       }
     }

@@ -34,6 +34,7 @@ public final class Requester {
   private final CallWindow silentShardCalls;
   private final RetryPolicy policy;
   private final LostShards lostShards;
+  private final SlowSources slowSources;
   private final ShardLatencies shardLatencies = new ShardLatencies();
   private final Map<Long, Long> lookupTimesByShard = new BoundedMap<>(MAX_SILENT_SHARD_COUNT);
   private final Map<Long, CallWindow> probeWindowsByShard =
@@ -58,6 +59,7 @@ public final class Requester {
     this.uploads = new CallWindow(environment.scheduler(), MAX_UPLOAD_BYTES, MAX_UPLOAD_BYTES);
     this.calls = new CallWindow(environment.scheduler(), MIN_CALL_COUNT, INITIAL_CALL_COUNT);
     this.silentShardCalls = new CallWindow(environment.scheduler(), MIN_CALL_COUNT, MIN_CALL_COUNT);
+    this.slowSources = new SlowSources(environment);
     this.policy = new RetryPolicy(environment);
     this.lostShards = new LostShards(environment.scheduler());
   }
@@ -121,6 +123,10 @@ public final class Requester {
 
   public LostShards getLostShards() {
     return lostShards;
+  }
+
+  public SlowSources getSlowSources() {
+    return slowSources;
   }
 
   public ShardLatencies getShardLatencies() {

@@ -1,6 +1,5 @@
 package org.quorate.testkit.simulation;
 
-import org.quorate.api.ExportOptions;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,14 +10,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.ExportOptions;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.wire.PinRequest;
 import org.quorate.testkit.simulation.SimulatedClient.ExportResult;
+import org.quorate.testkit.simulation.network.SimulatedHost;
 
 class ExportTest {
   private static final int ACCOUNT_COUNT = 128;
@@ -73,7 +75,8 @@ class ExportTest {
     List<String> keys = KEYS.stream().filter(key -> key.startsWith(options.prefix())).toList();
     scheduleTransfer(/* intervalMillis= */ 10);
     for (int index = 0; index < 9; index++) {
-      PendingResult<ExportResult> export = exporter.startExport(keys, () -> 50, options, summary -> {});
+      PendingResult<ExportResult> export =
+          exporter.startExport(keys, () -> 50, options, summary -> {});
       cluster.runFor(Duration.ofMillis(100));
       if (index % 3 == 2) {
         cluster.getNodes().get(index / 3).crash();
@@ -141,6 +144,31 @@ class ExportTest {
     assertThat(export.isDone()).isFalse();
     assertThat(releases).isNotEmpty();
     assertThat(export.awaitResult().problem()).isNull();
+  }
+
+  @Test
+  void asksSlowOwnerLastForOneMinute() {
+    cluster.writeRecords(Map.of(KEYS.get(0), "0"));
+    List<SimulatedHost> recipients = new ArrayList<>();
+    AtomicReference<SimulatedHost> slowOwner = new AtomicReference<>();
+    cluster.dropMessages(
+        envelope -> {
+          if (!envelope.message().hasScanRequest()) {
+            return false;
+          }
+          recipients.add(envelope.recipient());
+          slowOwner.compareAndSet(null, envelope.recipient());
+          return envelope.recipient().equals(slowOwner.get());
+        });
+    checkExport(exporter.startExport(KEYS, () -> 0).awaitResult());
+
+    recipients.clear();
+    checkExport(exporter.startExport(KEYS, () -> 0).awaitResult());
+    assertThat(recipients).doesNotContain(slowOwner.get());
+
+    cluster.runFor(Duration.ofMinutes(1));
+    checkExport(exporter.startExport(KEYS, () -> 0).awaitResult());
+    assertThat(recipients).contains(slowOwner.get());
   }
 
   @Test
