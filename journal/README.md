@@ -115,6 +115,7 @@ Each file records one design decision: the problem, every option with its number
 - [Credentials](credentials.md)
 - [Rights against a client that runs modified code](dishonest-clients.md)
 - [Export and import](export.md)
+- [Imports under jitter, many deletions, and prefixes at the owners](bulk-speed.md)
 - [The gateway and what it reports](gateway.md)
 - [The right `own`](owned-records.md)
 - [The lending app, built from the docs alone](app-acceptance.md)

@@ -90,7 +90,7 @@ so the command now picks each key's line beforehand, from a sorted array of hash
 
 - **Since** compares commit timestamps with the earlier pin, above which every missed commit lies. A
   diff against the earlier file would need all its keys, so an increment could not follow another.
-- **The client filters.** An owner cannot drop a row: its newer record may be what overrides another
+- **The client filters** an increment; a [prefix alone](bulk-speed.md) has since moved to the owners. An owner cannot drop a row: its newer record may be what overrides another
   owner's stale tombstone, or the base of another owner's committed `add`. Owners could omit values
   and the client read a page again when it needs one. That was not built, so the options save no time
   in the scan. For 100,000 records on 7 nodes and 8 cores, a full export took 1.4 to 2.1 s, a tenth

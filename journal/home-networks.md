@@ -47,6 +47,6 @@ An import has 4 sockets and a connection from each to every owner, so even minim
 would fill half of that link. It limits its batches instead.
 
 **Failed:** giving the import the copy's allowance for jitter left TCP 1.1 Mbit/s, because its own
-bursts count as jitter.
+bursts count as jitter. It now measures jitter [between its batches](bulk-speed.md).
 
 A router whose queue stays below 15 ms gives no signal. That case was not measured.

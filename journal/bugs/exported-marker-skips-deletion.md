@@ -18,6 +18,5 @@ and then the increment with `--overwrite-older`. It kept the record at version 1
 **Cost.** An input with markers is read once more, and needs 8 more bytes of heap for each record. It was not measured.
 
 **Limits,** by reading. A base that is imported after the marker counts as later, as it does after the increment itself; the deletion is then skipped and named.
-With over 131,072 hashed deletions in the input, a scan can precede the line that overwrites the store's record, and that marker is ignored until the import is repeated.
 
 **Tests.** `ImportExportTest#importedMarkerDoesNotSuppressDeletionOfEarlierRecord` and `repeatedIncrementOfPrefixKeepsLaterCommitInExportedCopyOfTarget`, each with a mutation.
