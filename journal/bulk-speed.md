@@ -43,12 +43,16 @@ stale row under the prefix, or be the orphan of one. A stale tombstone outside t
 no deletions. An increment lists them, so it stays unfiltered. A lock under a hashed key may need a row that another owner has dropped,
 so that page is read without the filter. One reply joins up to 32 pages of the store, within 250 ms.
 
-| 78 of 58,000 records on 3 nodes, no delay | Before | After, first and second run |
+| 78 of 58,000 records on 3 nodes | Before | After, first and second run |
 |---|---|---|
-| Time | 2.9 s | 2.1 s, 1.8 s |
+| Time with no delay | 2.9 s | 2.1 s, 1.8 s |
 | All bytes on loopback, also between nodes | 23.8 MB | 1.1 MB, 0.10 MB |
+| Time with a round trip of 200 ms | 27.7 s | 4.5 s, 4.0 s |
+| All bytes | 42.2 MB | 0.09 MB, 0.07 MB |
 
-The first run directly followed the import; the source of its extra megabyte was not traced.
+The run with 1.1 MB directly followed the import; the source of its extra bytes was not traced.
+**The goal of 3 s is missed over the delayed link.** The command takes 1.8 s with no delay. The rest equals 11 round trips:
+by reading, the handshakes, the routes, the 4 steps of the pin, 2 for the pages, and the revocations.
 Each tombstone of the store still costs about 45 bytes. Reading only a partition's range would avoid that and the scan, but would miss
 its orphans, and was not built.
 
