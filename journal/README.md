@@ -66,7 +66,7 @@ Each file records one design decision: the problem, every option with its number
 - [Counting machines](counting-machines.md)
 - [A prefix chooses no chain](prefix-chooses-no-chain.md)
 - [Telling a restore in place from a chown](restored-files.md)
-- [A busy store does not sync its directory](lazy-directory-sync.md)
+- [A lazy directory sync, which was removed](lazy-directory-sync.md)
 - [The length of a batch, and the size of a busy heap](batch-cost.md)
 - [A revival commits a minority's accept only with evidence](revived-accepts.md)
 

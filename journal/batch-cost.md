@@ -83,7 +83,7 @@ A node that uses a whole core loses about 2 points to collections, by the [earli
 
 | Idea | Result in Fourteen |
 |---|---|
-| [No directory sync while busy](lazy-directory-sync.md) | -6%; kept |
+| [No directory sync while busy](lazy-directory-sync.md) | -6%; removed, because it can hide a restore. The totals above include it |
 | C2 after 4 minutes in place of C1, which `bench` selects (Seven) | -26%, or -24% with the compilers. Deployed nodes have it already |
 | More inlining in C1, with a higher stack limit; less inlining | No gain; +9% |
 | No class archive | No change |

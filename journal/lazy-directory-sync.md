@@ -1,4 +1,7 @@
-# A busy store does not sync its directory
+# A lazy directory sync
+
+**1776f658 has this work, and a later commit removes it.** It had to hide no restore that was detected before, and it hides one if the clock is set back; see "Cost".
+No evidence but the file's times can tell that restore from a power cut. Accepting only times within the busy period would narrow the case, and not close it.
 
 ## Problem
 
@@ -24,7 +27,7 @@ data, so only synced metadata can tell the two apart.
 | Sync once a second | Misses the restore of a backup from the last second, which was detected |
 | The name as the only second write, and `sequence` unsynced | Changes no result, but keeps the journal commit, and Windows cannot sync a directory |
 | Trust the name after a kill, by the boot ID | Misses a restore after a volume has lost its cache without a reboot |
-| **A synced mark for the whole busy period** | Chosen. It misses no restore, and counts a `chown` after a crash under load as one |
+| **A synced mark for the whole busy period** | Built. With a correct clock it misses no restore, and it counts a `chown` after a crash under load as one |
 
 ## Design
 

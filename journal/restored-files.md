@@ -15,7 +15,7 @@ Java 17 does not report that time on Linux, so the node calls `statx` through JN
 That includes macOS, where `utimes` can set it. A recognized store resumes no role. It rejoins through a handoff, or its status names `quorate recover`.
 
 **Cost.** One rename and one directory sync for each batch. A script with a batch's system calls took 0.36 to 0.58 ms without that sync and 0.64 to 1.07 ms with it (medians of 3 runs, ext4 on a shared virtual disk).
-A busy store [now omits that sync](lazy-directory-sync.md). A tool that copies a running node now usually reports a vanished file.
+Its effect on bookings was not measured. A tool that copies a running node now usually reports a vanished file.
 
 **What is left.** The store is only suspect, as before, in one case. A backup of an earlier release has no record of the file, so a restore that deletes the file equals an
 upgrade with a `chown`, which must start by itself. A power cut could also undo the renames back to a backup of the running node, until each was synced; no test cuts the power.

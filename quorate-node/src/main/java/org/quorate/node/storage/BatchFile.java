@@ -16,15 +16,9 @@ import org.slf4j.LoggerFactory;
  * An empty file that is renamed after each batch, which tells a restore in place from a {@code
  * chown} (R7). A restore of an earlier state leaves the later name behind, or else creates the file
  * again, with another birth time. No program can set that time on Linux.
- *
- * <p>A busy store does not sync its renames, so a crash can bring back the name that a backup has.
- * Invariant: while an acknowledged batch has an unsynced name, the durable name marks a busy
- * period.
  */
 final class BatchFile {
   private static final String NAME_PREFIX = "batch-";
-
-  private static final String BUSY_SUFFIX = "-busy";
 
   private final Path storeDirectory;
 
@@ -32,9 +26,6 @@ final class BatchFile {
   private final List<Path> foundFiles;
 
   private Path file;
-
-  /** Whether every name that a power cut can leave marks a busy period. */
-  private boolean isDurablyBusy;
 
   BatchFile(Path storeDirectory) throws IOException {
     this.storeDirectory = storeDirectory;
@@ -55,13 +46,8 @@ final class BatchFile {
    */
   boolean showsOtherState(long lastSequence) {
     Long sequence =
-        Longs.tryParse(getName().substring(NAME_PREFIX.length()).replace(BUSY_SUFFIX, ""));
+        Longs.tryParse(String.valueOf(file.getFileName()).substring(NAME_PREFIX.length()));
     return foundFiles.size() > 1 || sequence == null || sequence > lastSequence;
-  }
-
-  /** Returns whether later batches than that of the name may have been acknowledged. */
-  boolean isBusy() {
-    return getName().endsWith(BUSY_SUFFIX);
   }
 
   /** Durably replaces the files that were found with a new one. */
@@ -75,34 +61,19 @@ final class BatchFile {
   }
 
   /** Names the file after the durable batch {@code sequence}. Safe to retry. */
-  void recordBatch(long sequence, boolean isBusy) throws IOException {
-    isDurablyBusy &= isBusy;
-    Path target = storeDirectory.resolve(NAME_PREFIX + sequence + (isBusy ? BUSY_SUFFIX : ""));
+  void recordBatch(long sequence) throws IOException {
+    Path target = storeDirectory.resolve(NAME_PREFIX + sequence);
     try {
       file = Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
     } catch (NoSuchFileException exception) {
       LoggerFactory.getLogger(BatchFile.class)
           .debug("{} was deleted, so the next start counts the store as restored", file);
     }
-    if (!isDurablyBusy) {
-      // No power cut then brings back the name that a backup has.
-      DurableFiles.syncFile(storeDirectory);
-      isDurablyBusy = isBusy;
-    }
-  }
-
-  /** Ends the busy period, if there is one, at the durable batch {@code lastSequence}. */
-  void endBusyPeriod(long lastSequence) throws IOException {
-    if (isBusy()) {
-      recordBatch(lastSequence, /* isBusy= */ false);
-    }
+    // No power cut then brings back the name that a backup has.
+    DurableFiles.syncFile(storeDirectory);
   }
 
   long readBirthNanos() {
     return BirthTimes.readNanos(file, storeDirectory);
-  }
-
-  private String getName() {
-    return String.valueOf(file.getFileName());
   }
 }

@@ -72,18 +72,14 @@ public final class OpenedStore {
     if (!markerValid || batchFile.isMissing()) {
       batchFile.replaceFiles(storage.getLastSequence());
     }
-    batchFile.endBusyPeriod(storage.getLastSequence());
     fingerprint = marker.readFingerprint();
     fileState = marker.readFileState();
     birthNanos = batchFile.readBirthNanos();
     storage.setBatchFile(batchFile);
   }
 
-  private static boolean isRestoredInPlace(SqliteStorage storage, BatchFile batchFile)
-      throws IOException {
-    // After a crash in a busy period, a restore can leave the same files as a change of owner.
-    if (batchFile.showsOtherState(storage.getLastSequence())
-        || (batchFile.isBusy() && storage.isChangedSinceBusyPeriod())) {
+  private static boolean isRestoredInPlace(SqliteStorage storage, BatchFile batchFile) {
+    if (batchFile.showsOtherState(storage.getLastSequence())) {
       return true;
     }
     ByteString recorded = storage.get(BIRTH_TIME_KEY);

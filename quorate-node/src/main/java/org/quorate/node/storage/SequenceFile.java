@@ -35,7 +35,6 @@ final class SequenceFile implements Closeable {
 
   private final FileChannel channel;
   private final RedoLog.Syncer syncer;
-  private long lastWriteMillis;
 
   SequenceFile(Path storeDirectory, RedoLog.Syncer syncer) throws IOException {
     this.syncer = syncer;
@@ -58,33 +57,28 @@ final class SequenceFile implements Closeable {
    * @param logSequence the number of the last batch in the redo log
    */
   boolean isChangedExternally(long logSequence) throws IOException {
+    if (!file.getFileSystem().supportedFileAttributeViews().contains("unix")) {
+      return false;
+    }
+    long changeMillis = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
+    long recordedMillis = readField(TIME_OFFSET);
     // A power cut can keep the times of a write without its content. The log is then ahead.
-    return hasOtherTimes(readField(TIME_OFFSET) != 0 && readSequence() == logSequence);
+    return Math.abs(changeMillis - readModificationMillis()) > TOLERANCE_MILLIS
+        || (recordedMillis != 0
+            && readSequence() == logSequence
+            && isModifiedAfter(recordedMillis));
   }
 
-  /**
-   * Like {@link #isChangedExternally}, for a store that has stopped while it was busy. Consecutive
-   * writes then have nearly the same time, so the recorded one is valid even if the log is ahead.
-   */
-  boolean isChangedSinceBusyPeriod() throws IOException {
-    return hasOtherTimes(/* checksRecordedTime= */ true);
-  }
-
-  /**
-   * Durably records {@code sequence}. Safe to retry.
-   *
-   * @param isBusy whether the previous write was so recent that its time can stand for this one's
-   */
-  void writeSequence(long sequence, boolean isBusy) throws IOException {
+  /** Durably records {@code sequence}. Safe to retry. */
+  void writeSequence(long sequence) throws IOException {
     // The time is the file system's, whose clock may be another machine's. A pause repeats the
     // loop.
-    long recordedMillis;
-    lastWriteMillis = isBusy ? lastWriteMillis : 0;
+    long writeMillis;
     do {
-      recordedMillis = lastWriteMillis;
-      writeFields(sequence, recordedMillis);
-      lastWriteMillis = readModificationMillis();
-    } while (lastWriteMillis - recordedMillis > TOLERANCE_MILLIS);
+      writeFields(sequence, /* writeMillis= */ 0);
+      writeMillis = readModificationMillis();
+      writeFields(sequence, writeMillis);
+    } while (isModifiedAfter(writeMillis));
     syncer.syncData(channel);
   }
 
@@ -93,14 +87,8 @@ final class SequenceFile implements Closeable {
     channel.close();
   }
 
-  private boolean hasOtherTimes(boolean checksRecordedTime) throws IOException {
-    if (!file.getFileSystem().supportedFileAttributeViews().contains("unix")) {
-      return false;
-    }
-    long changeMillis = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
-    long modificationMillis = readModificationMillis();
-    return Math.abs(changeMillis - modificationMillis) > TOLERANCE_MILLIS
-        || (checksRecordedTime && modificationMillis - readField(TIME_OFFSET) > TOLERANCE_MILLIS);
+  private boolean isModifiedAfter(long timeMillis) {
+    return readModificationMillis() - timeMillis > TOLERANCE_MILLIS;
   }
 
   private long readModificationMillis() {

@@ -24,7 +24,6 @@ import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.StoredRows;
-import org.slf4j.LoggerFactory;
 
 /**
  * A write-back store on SQLite. Every method is called on the event loop, and none waits for a
@@ -112,8 +111,6 @@ public final class SqliteStorage implements Storage, Closeable {
   /** The sequence number of the last batch that was cut. */
   private long lastSequence;
 
-  private final BusyDetector busyDetector = new BusyDetector();
-
   private final DiskQuota.Account quotaAccount;
   private long usedBytes;
   private long freeSpaceBytes = Long.MAX_VALUE;
@@ -171,7 +168,6 @@ public final class SqliteStorage implements Storage, Closeable {
         sequenceFile.isChangedExternally(lastSequence)
             || (sequenceFile.readSequence() == 0 && lastSequence > 1);
     DurableFiles.syncFile(directory);
-    resources.register(() -> endBusyPeriodAtClose(lockCheck));
     logWorker = resources.register(new DiskWorker("quorate-redo-log", loop, lockCheck));
     checkpointWorker = resources.register(new DiskWorker("quorate-checkpoint", loop, lockCheck));
     RowReader scanReader = openReader(rowsFile);
@@ -251,11 +247,6 @@ public final class SqliteStorage implements Storage, Closeable {
    */
   boolean isSuspect() {
     return isSuspect;
-  }
-
-  /** See {@link SequenceFile#isChangedSinceBusyPeriod}. Precedes the first write. */
-  boolean isChangedSinceBusyPeriod() throws IOException {
-    return sequenceFile.isChangedSinceBusyPeriod();
   }
 
   /** Returns a sentence for each condition that currently delays or refuses writes. */
@@ -521,20 +512,14 @@ public final class SqliteStorage implements Storage, Closeable {
     }
     committingBatch = batch;
     long batchSequence = batch.entries.isEmpty() ? lastSequence : ++lastSequence;
-    // A checkpoint follows the last write, so a store that turns idle ends its busy period.
-    boolean isBusy =
-        busyDetector.addBatch(scheduler.getMonotonicMillis()) && checkpointOverlay == null;
     logWorker.submitOperation(
         () -> {
-          if (batchFile != null && !isBusy) {
-            batchFile.endBusyPeriod(redoLog.getLastSequence());
-          }
           redoLog.appendBatch(batchSequence, batch.entries);
           rowsFileGuard.verifyFile(/* minSize= */ 1);
           if (!batch.entries.isEmpty()) {
-            sequenceFile.writeSequence(batchSequence, isBusy);
+            sequenceFile.writeSequence(batchSequence);
             if (batchFile != null) {
-              batchFile.recordBatch(batchSequence, isBusy);
+              batchFile.recordBatch(batchSequence);
             }
           }
           if (checkpointOverlay != null) {
@@ -556,19 +541,6 @@ public final class SqliteStorage implements Storage, Closeable {
           }
           runCallbacks(batch);
         });
-  }
-
-  /** Runs after the log's thread has ended. A failure leaves the store as a crash does. */
-  private void endBusyPeriodAtClose(Runnable lockCheck) {
-    try {
-      if (batchFile != null && batchFile.isBusy()) {
-        lockCheck.run();
-        batchFile.endBusyPeriod(redoLog.getLastSequence());
-      }
-    } catch (IOException | RuntimeException exception) {
-      LoggerFactory.getLogger(SqliteStorage.class)
-          .debug("Cannot end the busy period of {}", directory, exception);
-    }
   }
 
   private void scheduleNextCut() {

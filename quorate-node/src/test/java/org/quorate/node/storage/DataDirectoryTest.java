@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -38,9 +37,6 @@ class DataDirectoryTest {
   @TempDir private Path root;
   private DataDirectory directory;
   private OpenedStore store;
-
-  /** A store that checkpoints every batch is never busy. */
-  private long checkpointBytes = 1;
 
   @BeforeEach
   void openNewDirectory() throws IOException {
@@ -207,49 +203,6 @@ class DataDirectoryTest {
     assertThat(store.isAuthentic()).isTrue();
   }
 
-  /** The last two backups have read {@code sequence} before the log, and missed the batch file. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "cp -a backup/. data/store",
-        "tar -C backup -c . | tar -C data/store -x --overwrite",
-        "rsync -ac --inplace backup/ data/store",
-        "rsync -rc --inplace backup/ data/store",
-        "cp earlier-sequence backup/sequence && rsync -rc --inplace backup/ data/store",
-        "rm backup/batch-* && cp -a backup/. data/store"
-      })
-  void recognizesRestoreAfterPowerCutHasUndoneRenamesOfBusyStore(String restoreCommand)
-      throws Exception {
-    backUpBusyStoreAndCutPower();
-
-    runShell("rm data/store/r* && " + restoreCommand);
-
-    verifyRestoredUntilIdentityIsDurable();
-  }
-
-  @Test
-  void busyStoreIsAuthenticAfterPowerCutAndThenAfterChangeOfOwner() throws Exception {
-    backUpBusyStoreAndCutPower();
-
-    assertThat(reopenStore().isAuthentic()).isTrue();
-    assertThat(store.isSuspect()).isFalse();
-    assertThat(store.getStorage().get(KEY)).isEqualTo(copyFromUtf8("new"));
-    assertThat(isStoreBusy()).isFalse();
-    runShell("chown -R $(id -u) data");
-    assertThat(reopenStore().isAuthentic()).isEqualTo(hasBirthTimes());
-  }
-
-  @Test
-  void busyPeriodEndsWhenStoreIsIdleOrClosed() throws Exception {
-    commitUntilBusy();
-    loop.advanceTimers(Duration.ofSeconds(10));
-    loop.waitUntil(() -> !isStoreBusy());
-
-    commitUntilBusy();
-    store.getStorage().close();
-    assertThat(isStoreBusy()).isFalse();
-  }
-
   /** These change no content, but leave the same evidence as a restore. */
   @ParameterizedTest
   @ValueSource(
@@ -357,7 +310,7 @@ class DataDirectoryTest {
 
   private OpenedStore openStore(ByteString networkId) throws IOException {
     StoreOptions options =
-        new StoreOptions(new JdbcSqliteEngine(), checkpointBytes, Long.MAX_VALUE);
+        new StoreOptions(new JdbcSqliteEngine(), /* checkpointBytes= */ 1, Long.MAX_VALUE);
     return directory.openStore(networkId, options, loop, loop);
   }
 
@@ -375,33 +328,6 @@ class DataDirectoryTest {
     reopenStore();
     commitValue("new");
     store.getStorage().close();
-  }
-
-  /** Leaves the batch file with the name that it has in a backup of the running store. */
-  private void backUpBusyStoreAndCutPower() throws Exception {
-    do {
-      commitUntilBusy();
-      runShell("cp data/store/sequence earlier-sequence");
-      commitValue("old");
-    } while (!isStoreBusy());
-    runShell("cp -a data/store backup");
-    commitValue("new");
-    store.getStorage().close();
-    runShell("mv data/store/batch-* data/store/$(basename backup/batch-*)");
-    loop.runFor(Duration.ofMillis(1_100));
-  }
-
-  private void commitUntilBusy() throws IOException {
-    checkpointBytes = 1 << 20;
-    reopenStore();
-    while (!isStoreBusy()) {
-      commitValue("older");
-    }
-  }
-
-  private boolean isStoreBusy() {
-    return Arrays.stream(root.resolve("data/store").toFile().list())
-        .anyMatch(name -> name.endsWith("-busy"));
   }
 
   private void commitValue(String value) {

@@ -193,7 +193,7 @@ class StoreMigrationTest {
 
   private void writeSequence(long sequence) throws IOException {
     try (SequenceFile file = new SequenceFile(directory, RedoLog.Syncer.FDATASYNC)) {
-      file.writeSequence(sequence, /* isBusy= */ false);
+      file.writeSequence(sequence);
     }
   }
 }
