@@ -46,7 +46,7 @@ They already accepted its watermark as the proof, so `Retention.tla` is unchange
 
 ## Measurements
 
-All are simulated, with seed 1 and one run each. Latencies are p50 / p99 in seconds.
+Unless noted, all are simulated, with seed 1 and one run each. Latencies are p50 / p99 in seconds.
 
 `standard` on 60 nodes with 100,000 records, 800 clients and no churn, for 30 s with `--install-routes`. "Before" is 52571f98.
 
@@ -69,11 +69,20 @@ The status and the export are those of a new client on the idle network afterwar
 | 5,000 | fff348e9 | 1.59 / 3.05 | 454 queries | Wrong | 350 s |
 | 5,000 | 1,024 shards, and the wider export | 1.28 / 2.30 | 9.2; 161 | 8.0 s | 26 s |
 | 40,000 | The same | 1.28 / 2.39 | 6.5; 494 | 8.0 s | 26 s |
-| 5,000 | Nodes also ask those that hold the map | 1.29 / 2.35 | 4.8; 97 | | |
+| 5,000 | Nodes also ask those that hold the map | 1.29 / 2.35 | 4.8; 97 | 8.3 s | 27 s |
 
 The run of 40,000 nodes took an hour of one core and a heap of 42 GB. Its 7,168 owners had one shard each, and an idle node sent 95 B/s.
 The queries include the upkeep of the DHT and the joins of the churn, which follow the nodes and not the bookings: at 40,000 nodes the quietest 5 s had 70,000 queries, and the busiest 468,000.
 The export moved 102 MB. It misses its target of 20 s, and its phases were not timed.
+
+The target of 25 queries is missed. Of the remaining 4.8 lookups, 4.6 are at nodes that get a route request and lack a current route.
+Wrong guess: that clients ask such nodes first after one late reply. A rule against that gave 4.4 and 93, and was dropped.
+
+`day --scale 0.1 --duration 10h` committed all 720 bookings, with 2,542 handoffs and 38 shard-seconds with two owners offline. The estimate for 40,000 nodes is 0.16 lost quorums a year.
+It rests on few double failures, and its gain over the earlier 1.5 to 6 follows from 1,024 shards in place of 16,104.
+
+`quorate bench --profile zone-loss --scale 0.05 --duration 170s` ran 50 real nodes on a quiet machine of 32 cores at e9c27c66, with seeds 1 and 2. All bookings committed, in 1.13 / 2.86 and **1.13 / 3.58**,
+and the fullest node had 1.12 times the mean. Over 70% of the slowest 1% waited for an orphan or for rivals.
 
 ## The prototype's four failed bookings
 
