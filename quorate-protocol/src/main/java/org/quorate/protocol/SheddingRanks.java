@@ -86,6 +86,11 @@ public final class SheddingRanks {
         : message.getSheddingRank();
   }
 
+  /** Returns {@code limit} as that of a minority, which defers a call but never refuses it. */
+  public static AdmissionLimit removeRefusal(AdmissionLimit limit) {
+    return limit.toBuilder().setMaxWaitMillis(Integer.MAX_VALUE).build();
+  }
+
   /**
    * Checks a rank from a peer.
    *

@@ -94,8 +94,7 @@ public final class AdmissionService {
       keyCount += replica == null ? 0 : replica.getOwners().size();
       limit =
           LoadShedder.selectStricter(
-              limit,
-              replica == null ? shedder.findNodeLimit() : findQuorumLimit(replica.getOwners()));
+              limit, replica == null ? null : findQuorumLimit(replica.getOwners()));
     }
     shedder.addOffer(
         request.getRank(), keyCount * PageRequest.computeWeight(request.getPageLimit()), request);

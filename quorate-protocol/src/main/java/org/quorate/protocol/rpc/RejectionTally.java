@@ -71,8 +71,17 @@ final class RejectionTally {
     } else {
       minCount = servingOwnerKeys.isEmpty() ? owners.size() : Shards.getQuorumSize(owners.size());
     }
-    return limits.isEmpty() || limits.size() < minCount
-        ? null
-        : Collections.max(limits, SheddingRanks.LIMIT_ORDER);
+    if (limits.isEmpty() || limits.size() < minCount) {
+      return null;
+    }
+    // A saturated owner may reply before the others, or they may only have sent a newer route.
+    AdmissionLimit highest = Collections.max(limits, SheddingRanks.LIMIT_ORDER);
+    long refusingCount =
+        limits.stream()
+            .filter(limit -> limit.getMaxWaitMillis() <= highest.getMaxWaitMillis())
+            .count();
+    return refusingCount >= Shards.getQuorumSize(owners.size())
+        ? highest
+        : SheddingRanks.removeRefusal(highest);
   }
 }

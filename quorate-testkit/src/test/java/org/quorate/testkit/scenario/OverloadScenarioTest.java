@@ -175,6 +175,22 @@ class OverloadScenarioTest extends Scenario {
   }
 
   @Test
+  void refusesNoCallThatOnlySaturatedOwnerAnswersAtFirst() {
+    startLoadedCluster();
+    SimulatedClient client = addClient();
+    client.readSnapshot(List.of(KEY));
+    setQueueDelay(List.of(nodeA), LONG_DELAY);
+    runLoad(6_000);
+    MessageRule votes = dropMessages(VOTES.and(matchRecipients(client)));
+
+    Call call = startCommit(client, createBlindPut("9"));
+    runLoad(600);
+    votes.remove();
+
+    assertCommitted(call);
+  }
+
+  @Test
   void newClientSendsNoQueryIfOnlyMinorityIsBehind() {
     startLoadedCluster();
     setQueueDelay(List.of(nodeA), LONG_DELAY);
