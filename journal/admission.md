@@ -1,5 +1,7 @@
 # Waiting for admission
 
+[Admission without a standing queue](admission-control.md) has replaced its ageing ranks and its limiter.
+
 This replaces the client's side of [load shedding](feedback-loops.md), and the node's estimate of its capacity.
 
 ## Problem

@@ -11,3 +11,6 @@ Most of the excess is reads of receipts, route lookups and questions about overd
 
 **Later attempts,** in that test with seeds 1 and 2, one run each. With [no backups under overload](hot-record-overload.md), 18 and 23% of the bookings failed. When an owner also waited 4 s longer before it asked about a lock for which no call waited,
 37 and 15% did; that was not kept. By the simulator's costs, a booking then takes over twice the normal work: about a fifth of it is route lookups, and a sixth questions about locks.
+
+With [the later admission](../admission-control.md) and the quick refusals of lost shards, 68 of the test's 150 bookings are refused. The returning owners are saturated,
+with up to 1 s of queue, and their shards' limits refuse bookings while other nodes are half idle.
