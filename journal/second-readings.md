@@ -220,3 +220,30 @@ The extension holds. Its victims are the nodes that are killed, and an ID with n
 | An ID whose client had got an unknown result | That client aborts it after 20 s | Only a vanished coordinator counts (`excusesNoIdWhoseClientGotUnknownResult`) |
 
 One gap remains: the observer knows a lock only from its grant, so it excuses an ID if every surviving owner's grant is lost.
+
+## Admission, stale reads, even load and procedures
+
+An independent, model-run reading covered each changed or removed test, checker and mutation from b67e7f2b to "Refuse a call only by the limits of a quorum". A verdict is from reading unless it says "Run". No mutation was run.
+
+| Weaker | What it no longer detects | Smallest repair |
+|---|---|---|
+| `LongOutageScenarioTest#movesShardsBackInOlderNetwork` | Every shard had to return to its owners in 10 minutes. Now one shard must regain 6 of 7. Run: another regains only 5. Substitutes stay by design, so the expected failure no longer tells the bug from the rule | In part: every shard must have 7 owners. Left: expect the owners that the new rule selects |
+| `RevivedAcceptScenarioTest#expiresIdThatWasAbandonedAfterBackup` | It repeated the revival after any failure. Run: since the even load, the first fails with `OWNER_RUNNING`, for which the manual blames the connectivity | In part: only that failure permits the repeat. Left: one command succeeds |
+| `SerializabilityCheck` (06a53b3c) | A cycle with both a stale snapshot and an execution that does not commit, even a refusal. The guarantees permit it, and histories without stale snapshots are checked as before. For a page, the same cycle is an [open bug](bugs/page-and-execution-disagree.md) | Decide both alike |
+| `GrayFailureCheck` | With unequal processors it starts 30 s later, so it misses flapping in that time. Its limit is the same | Count those moves, with an allowance for each slow node |
+| `SnapshotScenarioTest#refusedRivalNeverReadsHalf...` | Run: the rival follows no lock with the new owners, so a waiting read now suffices. The assertions on its reads are the same | Force the order in which it follows the lock |
+| `OwnerChoiceScenarioTest` | It had 137 nodes for 120, and 120 s for 60 s | Done. Run: 28, 120 and 137 nodes keep the new limit of 1.25 after 60 s |
+| `LostShardScenarioTest#ownerOfManyOrphans...` | It dropped the loss reports, so nothing bounded these queries with them | Done. Run: both cases pass |
+
+| Accepted | Verdict |
+|---|---|
+| `LoadStepScenarioTest`, `SettlementObserver`, `RollbackObserver`, `BreakInvariant`, `CounterCheck`, `LockGrantScenarioTest`, `LargeValueScenarioTest`, `DishonestClientScenarioTest`, `LostShardListingScenarioTest`, `OwnerSelectionTest`, `SiblingProcessTest` | Stricter. The tests of a member's and an orphan's overload are unchanged |
+| `CpuOverloadScenarioTest`, `OverloadScenarioTest`, `LoadShedderTest` | Same limits, with the new messages. The flood is now exempt from shedding, which is harder |
+| `RepairDelayScenarioTest` | As strict: twice the data keeps the refill slow under the larger window, and it is still copied once |
+| `BackgroundBudgetTest`, `MemberReadProgressScenarioTest`, `HeapSizerTest`, the datagram sizes, the 16 closest peers in `OwnerChoiceScenarioTest` | Deliberate, and as exact as before. The writers still have half of a barrier's period |
+| `AdmissionScenarioTest` | Deliberate: the range is as narrow, and 4 more of 50 calls are refused because the 4 locks count. The commit's message omits it |
+| `CarriedProposal` | Deliberate: earlier releases carried no credit |
+| `RandomRunTest` and its workloads | They check more. The new draws change the histories of existing seeds |
+| `CommonsTest` | The tests of forged records, underpayment and deleted slots left with the rights that they needed. `modifiedAppCanWriteNoKey` and `modifiedAppCannotChooseItsTerms` replace them |
+| `PortReservationTest`, `slowClientHoldsNoRecordLockWhileItReads` | Moved |
+| Mutations | None is removed. One of `resumption.toml` names a new test, and one of `owners.toml` now changes the quorum's threshold, not the count by machine |

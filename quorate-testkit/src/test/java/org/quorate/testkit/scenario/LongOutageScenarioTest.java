@@ -122,6 +122,9 @@ class LongOutageScenarioTest extends Scenario {
             () -> Lists.partition(cluster.getOwners(KEY).subList(0, 4), 2),
             Duration.ofMinutes(5));
 
+    assertThat(getOwnersByShard())
+        .containsOnlyKeys(originalOwners.keySet())
+        .allSatisfy((shard, owners) -> assertThat(owners).hasSize(Shards.OWNER_COUNT));
     // The fourth substitute stays, because it is among the closest peers.
     assertThat(getOwnersByShard().get(getRoute().getShard()))
         .filteredOn(originalOwners.get(getRoute().getShard())::contains)

@@ -364,8 +364,9 @@ class LostShardScenarioTest extends ShardedScenario {
     assertThat(NodeState.getCount(waiter, "attempts")).isOne();
   }
 
-  @Test
-  void ownerOfManyOrphansRepeatsEachQueryEveryFourSeconds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownerOfManyOrphansRepeatsEachQueryEveryFourSeconds(boolean isLossReported) {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();
     List<String> keys = findNeighborKeys(20);
@@ -379,8 +380,10 @@ class LostShardScenarioTest extends ShardedScenario {
     client.crash();
     List<SimulatedNode> victims = decisionOwners.subList(0, 4);
     victims.forEach(SimulatedNode::pause);
-    // As with fewer than two survivors, the owner does not learn that the shard is lost.
-    dropMessages(Messages.LOSS_REPORT);
+    if (!isLossReported) {
+      // As with fewer than two survivors, the owner does not learn that the shard is lost.
+      dropMessages(Messages.LOSS_REPORT);
+    }
     runSeconds(5);
 
     List<Envelope> queries =
@@ -390,7 +393,9 @@ class LostShardScenarioTest extends ShardedScenario {
                 .and(Messages.matchRecipients(victims.get(0))));
     runSeconds(20);
 
-    assertThat(queries.size()).as("queries").isEqualTo(5 * keys.size());
+    assertThat(queries.size())
+        .as("queries")
+        .isBetween(isLossReported ? 1 : 5 * keys.size(), 5 * keys.size());
     victims.forEach(SimulatedNode::resume);
     keys.forEach(key -> awaitLocks(key, 0, nodeA));
     verifyRecord(1, "10");

@@ -76,10 +76,10 @@ class OwnerChoiceScenarioTest extends Scenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {28, 137})
+  @ValueSource(ints = {28, 120, 137})
   void limitsLoadOfBusiestNodeAndKeepsClosestPeers(int nodeCount) {
     startCluster(nodeCount);
-    runSeconds(120);
+    runSeconds(60);
 
     Map<SimulatedNode, Double> loads = new HashMap<>();
     int closestCount = 0;

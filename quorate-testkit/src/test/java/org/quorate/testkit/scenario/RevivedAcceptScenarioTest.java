@@ -239,7 +239,15 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     runSeconds(15);
 
     // Another shard of these nodes may start a copy, which makes the operator repeat the command.
-    if (!cluster.addClient().startRecovery().awaitResult().failures().isEmpty()) {
+    var report = cluster.addClient().startRecovery().awaitResult();
+    if (report.failures().isEmpty()) {
+      assertThat(report.openedShards()).isNotEmpty();
+    } else {
+      assertThat(report.failures())
+          .filteredOn(failure -> !failure.contains("stays closed, because shard"))
+          .singleElement()
+          .asString()
+          .endsWith("OWNER_RUNNING");
       recoverShards();
     }
 
