@@ -228,7 +228,7 @@ An independent, model-run reading covered each changed or removed test, checker 
 | Weaker | What it no longer detects | Smallest repair |
 |---|---|---|
 | `LongOutageScenarioTest#movesShardsBackInOlderNetwork` | Every shard had to return to its owners in 10 minutes. Now one shard must regain 6 of 7. Run: another regains only 5. Substitutes stay by design, so the expected failure no longer tells the bug from the rule | In part: every shard must have 7 owners. Left: expect the owners that the new rule selects |
-| `RevivedAcceptScenarioTest#expiresIdThatWasAbandonedAfterBackup` | It repeated the revival after any failure. Run: since the even load, the first fails with `OWNER_RUNNING`, for which the manual blames the connectivity | In part: only that failure permits the repeat. Left: one command succeeds |
+| `RevivedAcceptScenarioTest#expiresIdThatWasAbandonedAfterBackup` | It repeated the revival after any failure. Run: since the even load, the first fails with `OWNER_RUNNING`, for which the manual blames the connectivity | In part: only that failure permits the repeat. Left: one command succeeds, which is now [an expected failure](bugs/recover-needs-second-run.md) |
 | `SerializabilityCheck` (06a53b3c) | A cycle with both a stale snapshot and an execution that does not commit, even a refusal. The guarantees permit it, and histories without stale snapshots are checked as before. For a page, the same cycle is an [open bug](bugs/page-and-execution-disagree.md) | Decide both alike |
 | `GrayFailureCheck` | With unequal processors it starts 30 s later, so it misses flapping in that time. Its limit is the same | Count those moves, with an allowance for each slow node |
 | `SnapshotScenarioTest#refusedRivalNeverReadsHalf...` | Run: the rival follows no lock with the new owners, so a waiting read now suffices. The assertions on its reads are the same | Force the order in which it follows the lock |

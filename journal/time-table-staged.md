@@ -69,3 +69,48 @@ Admission, placement, repair and the waits on a key have all changed since that 
 2. Does 4,500/s hold for 3 minutes, and where is the knee?
 3. Do members' IDs all settle after a mass kill, and do bookings with their quorums commit?
 4. What does a booking through a procedure take?
+
+## At f7f5b05d
+
+The layout is the same, with one run of each row. This build had the [lazy directory sync](lazy-directory-sync.md), which was later removed, and preceded the rule that only a quorum refuses a call.
+Some machines had 29 to 52% of their time withheld. The fourth question stays open: its run was used to repeat `standard` with another collector.
+
+The clients' parallel collector paused for 0.2 to 1.3 s about every 15 s. Phones share no heap, so that tail is the load generator's. But the earlier tables include it, and **only the first column is comparable with them.**
+The two columns are separate runs, so their difference includes that of the machines.
+
+| `standard`, bookings/s | Clients with the parallel collector | With ZGC |
+|---|---|---|
+| 3,000 | 0.98 / 2.41; 99.98% commit | **0.97 / 1.75;** 99.99% |
+| 4,500 | 1.03 to 1.05 / 3.2 to 3.3 in each of 3 minutes; 99.8 to 99.9% | 1.00 / 2.89 for 41 s; 99.99% |
+| 6,000 | 1.30 / 6.4; 99.3% | 1.21 / 8.2; 99.3% |
+| 7,500 | 77% commit, and refusals take a median of 2.3 s | |
+| Violations | 2 late settlements | None |
+
+So the knee is near 6,000 bookings/s. With the same collector, p99 at 3,000 is worse than the 2.04 s of 2ee5f79e; one run of each cannot tell the builds from the machines.
+
+### `standard` at 3,000 bookings/s, with ZGC
+
+| Phase | Limit: median; 99% | Half | 90% | 99%, or last | Node machines: computing / kernel / disk / withheld / idle, % | Why the last were last |
+|---|---|---|---|---|---|---|
+| **A booking** | 0.89; 1.04 s | **0.97 s** | 1.22 s | **1.75 s** | 31 / 21 / 3 / 10 / 35 | Of 1,195: a chain of rivals 732, an orphan 255, one live rival 106, admission 61, a second attempt 14 |
+| Until its last read | 0.44; 0.53 s | 0.49 s | 0.73 s | 1.26 s | | The slowest 1% spent a median of 1.51 s here |
+| Its commit | 0.45; 0.53 s | 0.47 s | 0.53 s | 0.60 s | | |
+| Nodes join | | 89 s | 89 s | 93 s | 19 / 9 / 0 / 9 / 64 | The eligibility delay |
+| Records load | | 27 s | 32 s | 34 s | 39 / 20 / 2 / 10 / 29 | Client machines with 39% withheld |
+| Clients fetch routes | | 19 s | 21 s | 23 s | 8 / 8 / 0 / 13 / 71 | Client machines with 28% withheld |
+| Audit | | 6 s | 7 s | 9 s | 25 / 14 / 0 / 20 / 41 | |
+
+These are the 119,491 bookings of the first 60 s whose coordinators stayed, of which 16 were refused. The machines' shares are those of the whole run.
+**What stands in the way of 1.5 s:** 91% of the slowest 1% waited for rivals or orphans, and one simultaneous rival already costs 1.54 s. [The options](popular-records.md#what-stands-in-the-way-of-2-commits-a-second) to shorten a turn are rejected so far.
+
+### Members, with mass kills and ZGC
+
+| Period | Committed | p50 / p99, s |
+|---|---|---|
+| No fault, 50 s | 99.8% | 1.20 / 2.55 |
+| 90 nodes down | 99.9% | 1.30 / 3.52 |
+| 291 nodes down, and 75 shards lost | 88% of the bookings with their quorums; 48% of all | |
+| After they answer again | Normal in 11 to 15 s, but 2 to 3% are refused about 30 s later | |
+
+The refusals without a fault were [those of single nodes](admission-control.md#real-nodes). The fullest node had 210 MiB, and a booking cost 84 ms of CPU.
+**The checker reported [62 late settlements](bugs/members-settle-late-at-full-size.md),** and no other violation.

@@ -18,7 +18,9 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Invite;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.history.Mutation;
 import org.quorate.testkit.history.Operation;
@@ -31,6 +33,8 @@ import org.quorate.testkit.workload.Share;
 /** Runs the whole benchmark in the simulator. */
 @Tag("slow")
 class BenchmarkRunTest {
+  private static final int MAX_ACTIVATION_COUNT = 70;
+
   @Test
   void oneSeedGivesOneReport() throws IOException {
     JsonNode report = runProfile("standard", 0.003, false, 20);
@@ -265,6 +269,7 @@ class BenchmarkRunTest {
   }
 
   @Test
+  @ExpectedToFail(value = "early-split-adds-handoffs", withExceptions = KnownBugError.class)
   void formsALargeNetworkWithoutPilingShardsOnTheFirstOwners() {
     Profile profile = Profiles.loadProfile("growth").withNodeCount(300);
     long seed = Long.getLong("quorate.scenarioSeed", 1);
@@ -287,7 +292,9 @@ class BenchmarkRunTest {
             .mapToLong(node -> node.getCounters().getCounts().getOrDefault("roles_activated", 0L))
             .max()
             .orElseThrow();
-    assertThat(activationCount).isLessThan(70);
+    // The known bug explains at most the ratio of 160 shards to the 128 without early splits.
+    assertThat(activationCount).isLessThan(MAX_ACTIVATION_COUNT * 160 / 128);
+    KnownBugError.throwIf(activationCount >= MAX_ACTIVATION_COUNT);
   }
 
   @Test

@@ -223,6 +223,7 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
 
   /** The restored stores are a majority, and name a quorum of acceptors. */
   @Test
+  @ExpectedToFail(value = "recover-needs-second-run", withExceptions = KnownBugError.class)
   void expiresIdThatWasAbandonedAfterBackup() {
     startShardedCluster(createSettings().withoutInvariantChecks());
     List<SimulatedNode> others = decisionOwners.subList(1, 7);
@@ -252,6 +253,7 @@ class RevivedAcceptScenarioTest extends ShardedScenario {
     }
 
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
+    KnownBugError.throwIf(!report.failures().isEmpty());
   }
 
   @ParameterizedTest
