@@ -37,7 +37,7 @@ final class AdmissionRate {
   private static final double BUSY_UTILIZATION = 0.85;
 
   // Relative changes of the capacity in CORRECTION_MILLIS.
-  private static final double UTILIZATION_GAIN = 1.6;
+  private static final double UTILIZATION_GAIN = 2.5;
   private static final double MAX_DECREASE = 0.4;
 
   // The growth rises from this fraction to all of it, in this time without a queue.
