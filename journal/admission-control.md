@@ -75,6 +75,9 @@ Each row is on top of the last, with seed 1 and one run. Runs of one build diffe
 | A surge is limited at the call that fills the allowance, and queued datagrams follow the new limit | 34.4 | 30.8 | |
 | A slower growth; keepalives without a nonce come last | 35.4 | 30.7 | |
 
+The slower growth was undone after these runs, and after those of the real nodes. With it, `SettlementBoundScenarioTest` admitted 995 of its 5,000 declines, where it requires over 1,000.
+It admits 1,029 now, and would admit 1,090 if the wait of recoveries did not lower the capacity.
+
 ## What failed, and wrong guesses
 
 - **A class of ranks for retries, ahead of new calls,** needs no weights, and is almost a queue. The calls of the first second then returned together, and

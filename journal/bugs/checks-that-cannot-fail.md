@@ -86,3 +86,14 @@ The fault test's checks are below. Each patch was temporary, in a run of 3 nodes
 - The monitor does not bound an ID that only a member's notice has reported, or whose delegate has locked nothing at a quorum.
 - The fault test sees the receipt lock of a public Java client only by a query after its call, so it misses one that has ended.
 - It allows 2 minutes for shards to regain their owners, because no time is promised.
+
+## Tests that need one of their seeds
+
+The even load moved the owners, after which five mutations survived. One now has a test that forces its handoff. Three tests got more cases, and kept the old ones.
+They still reach their states by chance, so another change of placement can make their mutations survive again.
+
+| Test | Cases that kill its mutations |
+|---|---|
+| `LockingReadScenarioTest#abandonedFunctionDoesNotContradictSnapshotThatPassedItsWriter` | 2 of 4 seeds |
+| `LostShardScenarioTest#settlesIdWhoseCoordinatorReleasedItsLocksAndVanished` | 1 of 4 seeds. With another, the former owner asks about the ID without a report, for a reason that was not found |
+| `DamagedStoreRepairScenarioTest#isNotRepairedIfEveryOwnerOfEarlierShardIsDamaged` | 1 of the 25 keys that were tried |

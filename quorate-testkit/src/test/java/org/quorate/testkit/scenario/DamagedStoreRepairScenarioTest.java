@@ -41,7 +41,7 @@ class DamagedStoreRepairScenarioTest extends Scenario {
 
   /** After a restart of all nodes, no route cache names the shard. */
   @ParameterizedTest
-  @ValueSource(strings = {KEY, "f", "l", "n", "o"})
+  @ValueSource(strings = {KEY, "a", "f", "l", "n", "o"})
   void isNotRepairedIfEveryOwnerOfEarlierShardIsDamaged(String key) {
     List<SimulatedNode> damaged = replaceStores(key, /* nodeCount= */ 7);
     cluster.getNodes().forEach(SimulatedNode::restart);

@@ -2,6 +2,7 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.time.Duration;
@@ -96,6 +97,25 @@ class ExportOptionsTest {
         .hasSameSizeAs(KEYS)
         .extracting(VersionedValue::getString)
         .containsOnly("1");
+  }
+
+  @Test
+  void namesShardThatLosesQuorumAfterHandoffDuringScan() {
+    cluster.writeRecords(Maps.toMap(KEYS, key -> "0"));
+    String lastKey = Iterables.getLast(KEYS);
+    PendingResult<ExportResult> export = startExport(PARTIAL, 120_000);
+    cluster.runFor(Duration.ofSeconds(10));
+    List<SimulatedNode> owners = ImmutableList.copyOf(cluster.getOwners(lastKey));
+    owners.get(0).crash();
+    cluster.runFor(Duration.ofSeconds(90));
+    assertThat(cluster.getOwners(lastKey)).hasSameSizeAs(owners).doesNotContain(owners.get(0));
+
+    owners.subList(1, 5).forEach(SimulatedNode::crash);
+
+    assertThat(export.awaitResult().problem()).isNull();
+    assertThat(isInMissingShard(lastKey)).isTrue();
+    assertThat(KEYS)
+        .allMatch(key -> isInMissingShard(key) || export.awaitResult().records().containsKey(key));
   }
 
   @Test

@@ -50,6 +50,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -335,12 +336,13 @@ class LockingReadScenarioTest extends ShardedScenario {
 
   /**
    * A snapshot has a debit and passes the read lock of a credit, whose clock is ahead. No function
-   * may then see that credit without the debit.
+   * may then see that credit without the debit. About half of the seeds reach that state.
    */
-  @Test
-  void abandonedFunctionDoesNotContradictSnapshotThatPassedItsWriter() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void abandonedFunctionDoesNotContradictSnapshotThatPassedItsWriter(int seedOffset) {
     startShardedCluster(
-        createSettings()
+        ClusterSettings.createDefault(createSettings().seed() + seedOffset)
             .withLinks(LinkModel.createUniform(Duration.ofMillis(30), Duration.ofMillis(31))));
     SimulatedClient reader = addClient();
     SimulatedClient creditor = addClient();

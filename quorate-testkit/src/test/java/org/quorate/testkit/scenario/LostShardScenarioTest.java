@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -269,10 +270,12 @@ class LostShardScenarioTest extends ShardedScenario {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void settlesIdWhoseCoordinatorReleasedItsLocksAndVanished(boolean restartsOwner) {
-    startShardedCluster(createSettings());
+  /** With most seeds, the former owner would also settle the ID without its report. */
+  @CartesianTest
+  void settlesIdWhoseCoordinatorReleasedItsLocksAndVanished(
+      @CartesianTest.Values(booleans = {false, true}) boolean restartsOwner,
+      @CartesianTest.Values(ints = {0, 1, 2, 3}) int seedOffset) {
+    startShardedCluster(ClusterSettings.createDefault(createSettings().seed() + seedOffset));
     SimulatedClient client = addClient();
     SimulatedClient observer = addClient();
     TransactionId id = createRemoteId(client);
