@@ -90,3 +90,9 @@ All are from reading the code.
 - A member's function with over 1 MiB of reads on a busy key timed out at delays of 50 to 300 ms, before and after the fix of its refusal.
 - `import --timeout 3m` once reported its timeout after about 90 s, after `recover --create-empty`.
 - By reading: the TypeScript client stays on a gateway that answers 401, and an overloaded node may ping only dead machines.
+
+## From a run of CI at 1cf53317
+
+- Once, under a load average of 100, `status-page.test.ts` got *committed* for a committed ID although it had paused two of the three owners, so the page should have named the missing quorum.
+  After they resumed, the next lookup showed no *none recorded* in 2 minutes, and then the page showed no *Healthy* in 2 more. The test keeps no node logs, and the cause is unknown.
+  The two preceding runs passed. The rules for [slow and saturated nodes](even-load.md#slow-and-saturated-nodes) are new, and could have changed the owners.
